@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -165,6 +166,52 @@ class BystandersTest {
 
         assertThat(served).isEqualTo(IntStream.range(0, FLOOD).boxed().toList());
         script.finish();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a vat with over 512 steps has a line of timers of its own", withExceptions = AssertionError.class)
+    void herTimerDoesNotWaitForThoseOfSeveralVatsThatCameDueJustBefore() {
+        int vats = 10;
+        long dueMillis = script.rig.clock.wallMillis() + 10_000;
+        script.on("set", play -> IntStream.range(0, FLOOD / vats).forEach(_ -> setTimer(play, "flooded", dueMillis)));
+        script.on("nap", play -> setTimer(play, "light", dueMillis + 1));
+        IntStream.range(0, vats).forEach(number -> client.ask(script.vat("flooder" + number, 1), "set"));
+        client.ask(ann, "nap");
+
+        script.rig.machines.get(1).crawl();
+        script.rig.clock.runUntil("she woke", () -> !script.seen.isEmpty());
+
+        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
+    }
+
+    @Test
+    void herCallDoesNotWaitForABacklogOfAFewStretches() {
+        assertThat(floodedBeforeHerCall(100)).isLessThan(FLOOD / 4);
+    }
+
+    /** With these small parts a link remembers 512 stretches, and not 16,384. */
+    @Test
+    @ExpectedToFail(value = "heavy flows join the shared queue once a link has too many stretches", withExceptions = AssertionError.class)
+    void herCallDoesNotWaitForABacklogOfVeryManyStretches() {
+        assertThat(floodedBeforeHerCall(2500)).isLessThan(FLOOD / 4);
+    }
+
+    /** Two vats take turns to flood a link that is cut, and then Ann uses it. */
+    private int floodedBeforeHerCall(int stretches) {
+        long[] flooders = {flooder, script.vat("second", 1)};
+        long sink = script.vat("sink", 2);
+        long bob = script.vat("bob", 2);
+        script.on("flood", play -> IntStream.range(0, FLOOD / stretches)
+                .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
+        script.on("call", play -> play.tell(play.argument(0), "light"));
+        script.rig.network.freeze(1, 2, 110_000);
+        for (int stretch = 0; stretch < stretches; stretch++) {
+            client.tell(flooders[stretch % 2], "flood", sink);
+            script.rig.clock.runFor(100_000 / stretches);
+        }
+        client.ask(ann, "call", bob);
+        script.rig.clock.runUntil("all had come", () -> flooded == FLOOD && !script.seen.isEmpty());
+        return Integer.parseInt(script.seen.getFirst());
     }
 
     /** Returns Bob, who is beside the flood's sink. The cut lasts five more seconds. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,6 +126,44 @@ class CutOffKernelTest {
 
         assertThat(script.seen).containsExactly("open", "deposit");
         healAndFinish();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the giver's watch asks the promise's home for the outcome", withExceptions = AssertionError.class)
+    void aStepThatAwaitsAPromiseDoesNotWaitForTheKernelThatPassedItOn() {
+        Act.MakePromise made = client.makePromise();
+        script.on("hand", play -> play.tell(play.argument(0), "wait", play.argument(1)));
+        script.on("wait", play -> {
+            script.seen.add("given");
+            play.await(play.argument(0), value("settled"));
+        });
+        script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        client.tell(vats[CUT_OFF], "hand", vats[1], made.promise());
+        script.rig.clock.runFor(1000);
+
+        client.resolve(made, vats[0]);
+        script.rig.clock.runFor(CUT_MILLIS / 2);
+
+        assertThat(script.seen).containsExactly("given", "settled");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a move settles only once every kernel that holds the vat has answered", withExceptions = AssertionError.class)
+    void aVatMovesTwiceBetweenTheOtherTwoKernels() {
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        client.ask(vats[CUT_OFF], "keep", vats[0]);
+        script.settle();
+        script.on("greet", play -> play.tell(play.argument(0), "hello"));
+        script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        script.rig.network.freeze(CUT_OFF, 1, CUT_MILLIS);
+        client.ask(vats[0], "greet", vats[CUT_OFF]);
+        Outcome first = client.await(script.move(vats[0], 0, 1));
+
+        long startMillis = script.rig.clock.wallMillis();
+        Outcome second = client.await(script.move(vats[0], 1, 0));
+
+        assertThat(List.of(first, second)).hasOnlyElementsOfType(Outcome.Data.class);
+        assertThat(script.rig.clock.wallMillis() - startMillis).isLessThan(CUT_MILLIS / 2);
     }
 
     /** The giver's frames reach kernel 1, but not the promise's home. */

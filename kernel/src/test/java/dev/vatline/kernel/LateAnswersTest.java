@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.LongStream;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -118,6 +120,40 @@ class LateAnswersTest {
         script.settle();
 
         assertCountedAndDrains(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "answers of under 512 bytes are not counted", withExceptions = AssertionError.class)
+    void aProducerOfSmallAnswersIsCutAtTheHardCap() {
+        int lines = 100;
+        int lineBytes = 450;
+        script.on("line", play -> play.returns(new Outcome.Data(padded("text", lineBytes))));
+        script.on("lines", play -> play.tell(play.argument(0), "take",
+                LongStream.range(0, lines).map(_ -> play.call(play.argument(1), value("line"))).toArray()));
+        for (int round = 0; round < 80; round++) {
+            client.ask(ann, "lines", dam.promise(), bob);
+        }
+        script.settle();
+
+        client.resolve(dam, bob);
+        script.settle();
+
+        assertThat(script.seen.size() * lines * lineBytes).as("the bytes of answers that were held").isLessThan(2 * HARD_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a cut refuses only new sends", withExceptions = AssertionError.class)
+    void callsThatWereSentBeforeTheirAnswersCameStayWithinTheHardCap() {
+        Act.MakePromise author = client.makePromise();
+        for (int round = 0; round < 50; round++) {
+            client.ask(ann, "pass", dam.promise(), author.promise());
+        }
+        client.resolve(author, bob);
+        script.settle();
+        long heldBytes = storedBytes(0);
+        client.resolve(dam, bob);
+
+        assertThat(heldBytes).isLessThan(2L * HARD_BYTES);
     }
 
     private void assertCountedAndDrains(int calls) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -105,6 +106,42 @@ class LoopCostsTest {
         script.rig.clock.runFor(20_000);
 
         assertThat(script.rig.total(Census::places)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each round's promise stays as a forwarder while the first is held", withExceptions = AssertionError.class)
+    void aLoopThatForwardsItsResultRunsInConstantSpace() {
+        script.on("again", play -> {
+            if (play.number() > 0) {
+                play.tell(next(play), "again " + (play.number() - 1), forward(play).resolver());
+            } else {
+                play.act(new Act.Save(play.self(), value("", play.argument(0))));
+            }
+        });
+
+        client.tell(ring[0], "again " + ROUNDS, client.makePromise().resolver());
+        script.rig.clock.runFor(60_000);
+
+        assertThat(script.rig.total(Census::places)).isLessThan(ROUNDS / 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each round's watch follows the loop through all later rounds", withExceptions = AssertionError.class)
+    void aLoopThatKeepsEveryResultIsLinear() {
+        script.on("go", play -> {
+            long result = play.argument(1);
+            if (play.number() > 0) {
+                result = play.call(play.argument(0), value("go " + (play.number() - 1), play.self(), result));
+                play.act(new Act.Put(play.self(), value("round " + play.number()).bytes(), value("", result)));
+            }
+            play.returns(result);
+        });
+        long bytesBefore = script.rig.network.bytes();
+
+        client.ask(ring[1], "go " + ROUNDS, ring[2], ring[0]);
+        script.settle();
+
+        assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(ROUNDS * ROUND_BYTES);
     }
 
     private void keepEachResult() {

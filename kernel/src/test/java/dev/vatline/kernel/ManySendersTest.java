@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,6 +71,19 @@ class ManySendersTest {
         script.rig.clock.runFor(4000);
 
         assertThat(script.seen).filteredOn("m"::equals).hasSize(300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "near the hard cap the whole vat pauses after each sending turn", withExceptions = AssertionError.class)
+    void aCallThatSendsNothingDoesNotWaitForTheSlowedWorkersAheadOfIt() {
+        script.on("work", this::send);
+        script.on("hire", play -> IntStream.range(0, 90).forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
+        client.ask(ann, "hire", client.makePromise().promise());
+
+        long startMillis = script.rig.clock.wallMillis();
+        client.ask(ann, "ping");
+
+        assertThat(script.rig.clock.wallMillis() - startMillis).isLessThan(500);
     }
 
     private void assertSlowed(Consumer<Play> pump) {

@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.vatline.kernel.rig.Machine;
 import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -139,6 +141,21 @@ class TurnSizeTest {
         assertThat(read)
                 .allMatch(it -> System.identityHashCode(it.details())
                         == System.identityHashCode(read.getFirst().details()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a turn's frames for its own kernel are all delivered in its step", withExceptions = AssertionError.class)
+    void aTurnJustWithinTheLimitIsDeliveredInShortSteps() {
+        long owner = script.vat("owner", 1);
+        Machine machine = script.rig.machines.get(1);
+        machine.crawlWithin(2500);
+        try {
+            share("promises", owner, 120);
+        } finally {
+            machine.crawlWithin(Long.MAX_VALUE);
+        }
+
+        assertThat(script.seen).hasSize(120);
     }
 
     /** Ann gives Bob, in each of many calls, the promise of a list of 100 references that the owner has made. */

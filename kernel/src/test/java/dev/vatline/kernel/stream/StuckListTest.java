@@ -1,5 +1,7 @@
 package dev.vatline.kernel.stream;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Decoder;
@@ -30,4 +32,19 @@ class StuckListTest {
         assertThat(IntStream.of(waiting).filter(i -> i % 2 == 1)).hasSize(TARGETS);
         assertThat(waiting.length - TARGETS).isLessThan(TARGETS / 50);
     }
+    @Test
+    @ExpectedToFail(value = "the filter has a fixed size, and so many targets fill it", withExceptions = AssertionError.class)
+    void nearlyAllOthersHavePassedBesideVeryManyStuckTargets() {
+        int targets = 15 * TARGETS;
+        StuckFrames listed = new StuckFrames(PASSED);
+        IntStream.rangeClosed(1, targets).forEach(i -> listed.add(PASSED + 2L * i - 1, Names.of(1, 2L * i - 1, Names.Kind.OBJECT)));
+        listed.through = PASSED + 2L * targets;
+
+        long heldBack = IntStream.rangeClosed(1, targets)
+                .filter(i -> !listed.hasPassed(Names.of(1, 2L * i, Names.Kind.OBJECT), PASSED + 2L * i))
+                .count();
+
+        assertThat(heldBack).isLessThan(targets / 50);
+    }
+
 }

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.diagnosis;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -126,4 +129,36 @@ class DeadlockSearchTest {
         }
         assertThat(world.census().promiseEntries()).isZero();
     }
+    @Test
+    void aSmallSearchEndsADeadlockAmongAFewWaits() {
+        assertEndsADeadlockAmong(100);
+    }
+
+    /** This is a thousandth of three million waits, and of the eighth of 4 GiB that a node gives its search. */
+    @Test
+    @ExpectedToFail(value = "the search holds the whole cluster's waits in one node's heap", withExceptions = AssertionError.class)
+    void itEndsADeadlockAmongVeryManyWaits() {
+        assertEndsADeadlockAmong(3000);
+    }
+
+    private static void assertEndsADeadlockAmong(int waits) {
+        World world = World.plan().nodesPerRegion(1).replicas(1).start();
+        Client client = world.client("east");
+        List<Desk> desks = IntStream.range(0, 3)
+                .mapToObj(vat -> client.await(client.create("v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat))))
+                .toList();
+        Promise<String> open = client.promise(new CompletableFuture<String>());
+        List<Promise<String>> waiting = IntStream.range(0, waits).mapToObj(i -> desks.get(i % 3).echo(open)).toList();
+        Promise<String> knot = desks.getLast().knot(desks, 0);
+        world.run(Duration.ofSeconds(10));
+
+        Cycles found = Cycles.collect(
+                new Probe(world.operator("east"), world::await, (_, _) -> {}), new Cycles.Search(1, (512 << 20) / 1000), 0);
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(found.hasSearchedDeadlocks()).as("the waits fitted in the search's memory").isTrue();
+        assertThat(knot.failure().map(Failure::type)).contains("Cycle");
+        assertThat(waiting).noneMatch(Promise::isSettled);
+    }
+
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +94,18 @@ class HoldersTest {
             assertThat(grants).allMatch(grant -> reached.stream().allMatch(grant::mayLookUp));
         }
         assertThat(reached).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the map cannot tell when a holder's last session or key has gone", withExceptions = AssertionError.class)
+    void aRevokedHolderIsForgottenOnceNothingOfItsCanBeLeft() {
+        issue("first", "bank/*");
+        amend(new Amendment.Revoke("first"));
+
+        world.skip(Duration.ofDays(60));
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(world.node("east-0").charter().pastRights()).map(Grant::holder).doesNotContain("teller");
     }
 
     private String issue(String name, String names) {

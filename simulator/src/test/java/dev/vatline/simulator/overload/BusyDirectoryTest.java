@@ -1,5 +1,7 @@
 package dev.vatline.simulator.overload;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -29,6 +31,9 @@ class BusyDirectoryTest {
         Promise<Void> list(int count);
 
         Promise<Void> call(String name);
+
+        /** Asks for some lists and then for a new vat, and has another user look that up. */
+        Promise<Void> announce(int lists, User other);
     }
 
     static final class Person extends Durable<Void> implements User {
@@ -50,6 +55,13 @@ class BusyDirectoryTest {
         public Promise<Void> list(int count) {
             IntStream.range(0, count).forEach(_ -> directory().list("", "", 10));
             return call("known 0");
+        }
+
+        @Override
+        public Promise<Void> announce(int lists, User other) {
+            IntStream.range(0, lists).forEach(_ -> directory().list("", "", 10));
+            directory().create("new", User.class, Blueprint.of(Person.class));
+            return other.call("new");
         }
 
         @Override
@@ -82,6 +94,17 @@ class BusyDirectoryTest {
     @Test
     void herLookupsDoNotWaitForItsLists() {
         assertThat(longestLookupUntil(flooder.list(REQUESTS))).isLessThan(Duration.ofMillis(1_500));
+    }
+
+    @Test
+    void sheFindsAVatWhoseCreatorToldHerOfIt() {
+        assertThatNoException().isThrownBy(() -> client.await(flooder.announce(0, ann)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "her lookup passes the creation, which waits for its caller's turn", withExceptions = AssertionError.class)
+    void sheFindsItThoughItsCreatorHasManyRequestsWaiting() {
+        assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, ann)));
     }
 
     private Duration longestLookupUntil(Promise<Void> flood) {

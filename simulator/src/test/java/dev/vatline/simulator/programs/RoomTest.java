@@ -1,5 +1,6 @@
 package dev.vatline.simulator.programs;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -30,6 +31,9 @@ class RoomTest {
 
         /** Sends it all in one turn. If a cut refuses some, sends those again when there is room. */
         Promise<Void> flood(int count);
+
+        /** Starts a stream of one load for each number, all at once. */
+        Promise<List<Promise<Void>>> streamEach(int count);
 
         Promise<Integer> cuts();
     }
@@ -72,6 +76,11 @@ class RoomTest {
         @Override
         public Promise<Void> stream(int from, int to) {
             return after(room(sink)).more(from, to);
+        }
+
+        @Override
+        public Promise<List<Promise<Void>>> streamEach(int count) {
+            return Promise.of(IntStream.range(0, count).mapToObj(number -> stream(number, number + 1)).toList());
         }
 
         @Override
@@ -146,4 +155,17 @@ class RoomTest {
         assertThat(client.await(sink.taken())).isEqualTo(ALL);
         assertThat(client.await(source.cuts())).isEqualTo(1);
     }
+    @Test
+    @ExpectedToFail(value = "all who wait are given the same room, and none of it is reserved", withExceptions = AssertionError.class)
+    void manyProducersInOneVatThatEachWaitForRoomAreNeverCut() {
+        world.isolate("south");
+        List<Promise<Void>> results = client.await(source.streamEach(ALL.size()));
+        world.run(Duration.ofMinutes(2));
+        world.heal();
+        world.runUntil(() -> results.stream().allMatch(Promise::isSettled));
+
+        assertThat(results.stream().flatMap(it -> it.failure().stream()).map(Failure::type)).isEmpty();
+        assertThat(client.await(sink.taken())).containsExactlyInAnyOrderElementsOf(ALL);
+    }
+
 }

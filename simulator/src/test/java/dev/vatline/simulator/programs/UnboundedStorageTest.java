@@ -256,6 +256,45 @@ class UnboundedStorageTest {
                 .isOne();
     }
 
+    @Test
+    @ExpectedToFail(value = "each vat has a quota, but their program has none", withExceptions = AssertionError.class)
+    void manySmallVatsLeaveRoomForTheirNeighbour() {
+        client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
+        Client other = world.client("east");
+        Till neighbour = other.await(other.create("neighbour", Till.class, Blueprint.of("Shop").fromProgram("shop")));
+        world.nodes().getFirst().leaveRoom(40L * PIECE_BYTES);
+
+        for (int vat = 0; vat < 80; vat++) {
+            var _ = client.create("hoarder " + vat, Attic.class, Blueprint.of(Hoarder.class)).keep(0, piece(vat));
+            world.run(Duration.ofMillis(50));
+        }
+        Promise<Long> total = neighbour.add(1);
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(total.isSettled()).as("the neighbour has answered").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the default quota goes by the leader's disk alone", withExceptions = AssertionError.class)
+    void aVatLeavesRoomOnTheSmallerDisksOfItsKernelsFollowers() {
+        World three = World.plan().regions("east").start();
+        Client first = three.client("east");
+        Client second = three.client("east");
+        Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
+        Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
+        Attic neighbour = second.await(second.create("neighbour", Attic.class, blueprint));
+        three.nodes().stream().filter(node -> !node.equals(three.leaderOf(0))).forEach(node -> node.leaveRoom(80L * PIECE_BYTES));
+
+        for (int shelf = 0; shelf < 160; shelf++) {
+            var _ = hoarder.keep(shelf, piece(shelf));
+            three.run(Duration.ofMillis(50));
+        }
+        Promise<Void> kept = neighbour.keep(0, new byte[1]);
+        three.run(Duration.ofSeconds(30));
+
+        assertThat(kept.isSettled()).as("the neighbour has answered").isTrue();
+    }
+
     private Attic atticForFourPieces() {
         limit("att*", 5 * PIECE_BYTES);
         return client.await(client.create("attic", Attic.class, Blueprint.of(Hoarder.class)));
