@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One vat floods a queue that it shares with Ann, who has no part in that. */
 class BystandersTest {
@@ -169,7 +169,9 @@ class BystandersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a vat with over 512 steps has a line of timers of its own", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only a vat with over 512 steps has a line of timers of its own",
+            withExceptions = AssertionError.class)
     void herTimerDoesNotWaitForThoseOfSeveralVatsThatCameDueJustBefore() {
         int vats = 10;
         long dueMillis = script.rig.clock.wallMillis() + 10_000;
@@ -191,7 +193,9 @@ class BystandersTest {
 
     /** With these small parts a link remembers 512 stretches, and not 16,384. */
     @Test
-    @ExpectedToFail(value = "heavy flows join the shared queue once a link has too many stretches", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "heavy flows join the shared queue once a link has too many stretches",
+            withExceptions = AssertionError.class)
     void herCallDoesNotWaitForABacklogOfVeryManyStretches() {
         assertThat(floodedBeforeHerCall(2500)).isLessThan(FLOOD / 4);
     }
@@ -201,8 +205,10 @@ class BystandersTest {
         long[] flooders = {flooder, script.vat("second", 1)};
         long sink = script.vat("sink", 2);
         long bob = script.vat("bob", 2);
-        script.on("flood", play -> IntStream.range(0, FLOOD / stretches)
-                .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
+        script.on(
+                "flood",
+                play -> IntStream.range(0, FLOOD / stretches)
+                        .forEach(_ -> play.act(new Act.Send(play.argument(0), padded("flooded ", 1000), Names.NONE))));
         script.on("call", play -> play.tell(play.argument(0), "light"));
         script.rig.network.freeze(1, 2, 110_000);
         for (int stretch = 0; stretch < stretches; stretch++) {

@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kernel 2 is cut off from one neighbour and soon from the other. Which calls between those two then wait? */
 class CutOffKernelTest {
@@ -129,7 +129,9 @@ class CutOffKernelTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the giver's watch asks the promise's home for the outcome", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the giver's watch asks the promise's home for the outcome",
+            withExceptions = AssertionError.class)
     void aStepThatAwaitsAPromiseDoesNotWaitForTheKernelThatPassedItOn() {
         Act.MakePromise made = client.makePromise();
         script.on("hand", play -> play.tell(play.argument(0), "wait", play.argument(1)));
@@ -148,7 +150,9 @@ class CutOffKernelTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a move settles only once every kernel that holds the vat has answered", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a move settles only once every kernel that holds the vat has answered",
+            withExceptions = AssertionError.class)
     void aVatMovesTwiceBetweenTheOtherTwoKernels() {
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         client.ask(vats[CUT_OFF], "keep", vats[0]);

@@ -1,7 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.LongStream;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,10 +10,12 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A result that settles after it was passed counts against the connection of the call that waits with it. */
 class LateAnswersTest {
@@ -128,8 +128,14 @@ class LateAnswersTest {
         int lines = 100;
         int lineBytes = 450;
         script.on("line", play -> play.returns(new Outcome.Data(padded("text", lineBytes))));
-        script.on("lines", play -> play.tell(play.argument(0), "take",
-                LongStream.range(0, lines).map(_ -> play.call(play.argument(1), value("line"))).toArray()));
+        script.on(
+                "lines",
+                play -> play.tell(
+                        play.argument(0),
+                        "take",
+                        LongStream.range(0, lines)
+                                .map(_ -> play.call(play.argument(1), value("line")))
+                                .toArray()));
         for (int round = 0; round < 80; round++) {
             client.ask(ann, "lines", dam.promise(), bob);
         }
@@ -138,7 +144,9 @@ class LateAnswersTest {
         client.resolve(dam, bob);
         script.settle();
 
-        assertThat(script.seen.size() * lines * lineBytes).as("the bytes of answers that were held").isLessThan(2 * HARD_BYTES);
+        assertThat(script.seen.size() * lines * lineBytes)
+                .as("the bytes of answers that were held")
+                .isLessThan(2 * HARD_BYTES);
     }
 
     @Test
@@ -150,7 +158,7 @@ class LateAnswersTest {
         }
         client.resolve(author, bob);
         script.settle();
-        long heldBytes = storedBytes(0);
+        long heldBytes = undeliveredBytes();
         client.resolve(dam, bob);
 
         assertThat(heldBytes).isLessThan(2L * HARD_BYTES);

@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,10 +8,12 @@ import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A loop that changes kernel in every round costs the same in each, and is still searched for cycles. */
 class LoopCostsTest {
@@ -109,11 +110,16 @@ class LoopCostsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each round's promise stays as a forwarder while the first is held", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "each round's promise stays as a forwarder while the first is held",
+            withExceptions = AssertionError.class)
     void aLoopThatForwardsItsResultRunsInConstantSpace() {
         script.on("again", play -> {
             if (play.number() > 0) {
-                play.tell(next(play), "again " + (play.number() - 1), forward(play).resolver());
+                play.tell(
+                        next(play),
+                        "again " + (play.number() - 1),
+                        forward(play).resolver());
             } else {
                 play.act(new Act.Save(play.self(), value("", play.argument(0))));
             }
@@ -126,13 +132,16 @@ class LoopCostsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each round's watch follows the loop through all later rounds", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "each round's watch follows the loop through all later rounds",
+            withExceptions = AssertionError.class)
     void aLoopThatKeepsEveryResultIsLinear() {
         script.on("go", play -> {
             long result = play.argument(1);
             if (play.number() > 0) {
                 result = play.call(play.argument(0), value("go " + (play.number() - 1), play.self(), result));
-                play.act(new Act.Put(play.self(), value("round " + play.number()).bytes(), value("", result)));
+                play.act(
+                        new Act.Put(play.self(), value("round " + play.number()).bytes(), value("", result)));
             }
             play.returns(result);
         });
@@ -142,6 +151,35 @@ class LoopCostsTest {
         script.settle();
 
         assertThat(script.rig.network.bytes() - bytesBefore).isLessThan(ROUNDS * ROUND_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each call is forwarded round the whole ring, and leaves places as it goes",
+            withExceptions = AssertionError.class)
+    void aRingOfCallsThatWaitForEachOthersResultsIsFoundInLinearSpace() {
+        int calls = 40;
+        script.on("tie", play -> {
+            long result = play.call(play.argument(0), value("never"));
+            play.act(new Act.Resolve(play.argument(1), new Outcome.Reference(result)));
+        });
+        List<Act.MakePromise> made =
+                IntStream.range(0, calls).mapToObj(_ -> client.makePromise()).toList();
+        for (int i = 0; i < calls; i++) {
+            client.tell(
+                    ring[i % KERNELS],
+                    "tie",
+                    made.get(i).promise(),
+                    made.get((i + 1) % calls).resolver());
+        }
+
+        long[] mostPlaces = {0};
+        script.rig.clock.runUntil("all had failed", () -> {
+            mostPlaces[0] = Math.max(mostPlaces[0], script.rig.total(Census::places));
+            return made.stream().allMatch(it -> client.isTold(it.promise()));
+        });
+
+        assertThat(mostPlaces[0]).isLessThan(20L * calls);
     }
 
     private void keepEachResult() {

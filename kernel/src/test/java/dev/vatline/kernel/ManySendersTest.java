@@ -1,7 +1,5 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,7 +10,9 @@ import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat is slowed before it is cut, however many of its objects share a flood. */
 class ManySendersTest {
@@ -74,10 +74,14 @@ class ManySendersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "near the hard cap the whole vat pauses after each sending turn", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "near the hard cap the whole vat pauses after each sending turn",
+            withExceptions = AssertionError.class)
     void aCallThatSendsNothingDoesNotWaitForTheSlowedWorkersAheadOfIt() {
         script.on("work", this::send);
-        script.on("hire", play -> IntStream.range(0, 90).forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
+        script.on(
+                "hire",
+                play -> IntStream.range(0, 90).forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
         client.ask(ann, "hire", client.makePromise().promise());
 
         long startMillis = script.rig.clock.wallMillis();

@@ -1,13 +1,12 @@
 package dev.vatline.kernel;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.vatline.kernel.rig.Machine;
 import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One turn makes many small calls, and the kernel adds something large to each. */
 class TurnSizeTest {
@@ -144,7 +144,9 @@ class TurnSizeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a turn's frames for its own kernel are all delivered in its step", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a turn's frames for its own kernel are all delivered in its step",
+            withExceptions = AssertionError.class)
     void aTurnJustWithinTheLimitIsDeliveredInShortSteps() {
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);

@@ -1,15 +1,15 @@
 package dev.vatline.kernel.stream;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a sender makes of a list of stuck frames that has more targets than it can name. */
 class StuckListTest {
@@ -32,12 +32,16 @@ class StuckListTest {
         assertThat(IntStream.of(waiting).filter(i -> i % 2 == 1)).hasSize(TARGETS);
         assertThat(waiting.length - TARGETS).isLessThan(TARGETS / 50);
     }
+
     @Test
-    @ExpectedToFail(value = "the filter has a fixed size, and so many targets fill it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the filter has a fixed size, and so many targets fill it",
+            withExceptions = AssertionError.class)
     void nearlyAllOthersHavePassedBesideVeryManyStuckTargets() {
         int targets = 15 * TARGETS;
         StuckFrames listed = new StuckFrames(PASSED);
-        IntStream.rangeClosed(1, targets).forEach(i -> listed.add(PASSED + 2L * i - 1, Names.of(1, 2L * i - 1, Names.Kind.OBJECT)));
+        IntStream.rangeClosed(1, targets)
+                .forEach(i -> listed.add(PASSED + 2L * i - 1, Names.of(1, 2L * i - 1, Names.Kind.OBJECT)));
         listed.through = PASSED + 2L * targets;
 
         long heldBack = IntStream.rangeClosed(1, targets)
@@ -46,5 +50,4 @@ class StuckListTest {
 
         assertThat(heldBack).isLessThan(targets / 50);
     }
-
 }

@@ -1,8 +1,5 @@
 package dev.vatline.simulator.diagnosis;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -24,10 +21,13 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches run while vats move and nodes fail. {@code -Dseeds} runs more storms. */
 class DeadlockSearchTest {
@@ -129,6 +129,7 @@ class DeadlockSearchTest {
         }
         assertThat(world.census().promiseEntries()).isZero();
     }
+
     @Test
     void aSmallSearchEndsADeadlockAmongAFewWaits() {
         assertEndsADeadlockAmong(100);
@@ -136,29 +137,58 @@ class DeadlockSearchTest {
 
     /** This is a thousandth of three million waits, and of the eighth of 4 GiB that a node gives its search. */
     @Test
-    @ExpectedToFail(value = "the search holds the whole cluster's waits in one node's heap", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the search holds the whole cluster's waits in one node's heap",
+            withExceptions = AssertionError.class)
     void itEndsADeadlockAmongVeryManyWaits() {
         assertEndsADeadlockAmong(3000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the search needs every kernel to answer", withExceptions = IllegalStateException.class)
+    void itEndsADeadlockWhileAKernelThatHasNoPartInItIsDown() {
+        World world = World.plan().regions("east").nodesPerRegion(4).replicas(1).start();
+        Client client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        Desk desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        Promise<String> knot = desk.knot(List.of(desk), 0);
+        world.run(Duration.ofSeconds(10));
+        world.leaderOf(3).crash();
+        world.run(Duration.ofSeconds(10));
+
+        var _ = Cycles.collect(
+                new Probe(world.operator("east"), world::await, (_, _) -> {}), new Cycles.Search(1, 1 << 24), 0);
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(knot.isSettled()).isTrue();
+        assertThat(knot.failure().map(Failure::type)).contains("Cycle");
     }
 
     private static void assertEndsADeadlockAmong(int waits) {
         World world = World.plan().nodesPerRegion(1).replicas(1).start();
         Client client = world.client("east");
         List<Desk> desks = IntStream.range(0, 3)
-                .mapToObj(vat -> client.await(client.create("v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat))))
+                .mapToObj(vat -> client.await(client.create(
+                        "v" + vat, Desk.class, Blueprint.of(Clerk.class).onKernel(vat))))
                 .toList();
         Promise<String> open = client.promise(new CompletableFuture<String>());
-        List<Promise<String>> waiting = IntStream.range(0, waits).mapToObj(i -> desks.get(i % 3).echo(open)).toList();
+        List<Promise<String>> waiting = IntStream.range(0, waits)
+                .mapToObj(i -> desks.get(i % 3).echo(open))
+                .toList();
         Promise<String> knot = desks.getLast().knot(desks, 0);
         world.run(Duration.ofSeconds(10));
 
         Cycles found = Cycles.collect(
-                new Probe(world.operator("east"), world::await, (_, _) -> {}), new Cycles.Search(1, (512 << 20) / 1000), 0);
+                new Probe(world.operator("east"), world::await, (_, _) -> {}),
+                new Cycles.Search(1, (512 << 20) / 1000),
+                0);
         world.run(Duration.ofSeconds(10));
 
-        assertThat(found.hasSearchedDeadlocks()).as("the waits fitted in the search's memory").isTrue();
+        assertThat(found.hasSearchedDeadlocks())
+                .as("the waits fitted in the search's memory")
+                .isTrue();
         assertThat(knot.failure().map(Failure::type)).contains("Cycle");
         assertThat(waiting).noneMatch(Promise::isSettled);
     }
-
 }

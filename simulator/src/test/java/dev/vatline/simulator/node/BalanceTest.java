@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leaders and replicas follow the load, on machines with a finite processor. Each kernel takes 12% of a core. */
 class BalanceTest {
@@ -135,6 +137,31 @@ class BalanceTest {
 
         assertThat(operator.health().moves()).anyMatch(move -> move.reason().contains("speed"));
         world.assertTablesEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a loop counts as overloaded by its region's mean, however low that is",
+            withExceptions = AssertionError.class)
+    void noReplicaIsCopiedOffALoopThatIsNearlyIdle() {
+        World world = plan.nodesPerRegion(8).start();
+        Operator operator = new Operator(world, "east");
+        Client client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        List<Traffic.Tally> tallies = IntStream.range(0, 3)
+                .mapToObj(kernel -> client.await(Traffic.create(client, "tally-" + kernel, kernel)))
+                .toList();
+
+        for (long number = 1; number <= 1600; number++) {
+            for (Traffic.Tally tally : tallies) {
+                client.release(tally.count(number));
+            }
+            world.run(ofMillis(50));
+        }
+
+        assertThat(operator.health().moves())
+                .filteredOn(move -> move.kind() == ListedMove.Kind.REPLICA)
+                .isEmpty();
     }
 
     static IntStream seeds() {

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A holder's tokens share its sessions and keys, so each has every right that the holder has had. */
 class HoldersTest {
@@ -97,7 +97,9 @@ class HoldersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the map cannot tell when a holder's last session or key has gone", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the map cannot tell when a holder's last session or key has gone",
+            withExceptions = AssertionError.class)
     void aRevokedHolderIsForgottenOnceNothingOfItsCanBeLeft() {
         issue("first", "bank/*");
         amend(new Amendment.Revoke("first"));
@@ -105,7 +107,9 @@ class HoldersTest {
         world.skip(Duration.ofDays(60));
         world.run(Duration.ofMinutes(1));
 
-        assertThat(world.node("east-0").charter().pastRights()).map(Grant::holder).doesNotContain("teller");
+        assertThat(world.node("east-0").charter().pastRights())
+                .map(Grant::holder)
+                .doesNotContain("teller");
     }
 
     private String issue(String name, String names) {

@@ -1,8 +1,7 @@
 package dev.vatline.simulator.overload;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
@@ -17,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat in kernel 1 uses the directory in bulk, and each turn takes half a millisecond. Ann, beside it, looks names up. */
 class BusyDirectoryTest {
@@ -102,7 +102,9 @@ class BusyDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "her lookup passes the creation, which waits for its caller's turn", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "her lookup passes the creation, which waits for its caller's turn",
+            withExceptions = AssertionError.class)
     void sheFindsItThoughItsCreatorHasManyRequestsWaiting() {
         assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, ann)));
     }

@@ -1,41 +1,30 @@
 package dev.vatline.simulator.programs;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
-import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.directory.ProgramVersion;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.vatline.api.Refusal;
-import dev.vatline.api.Resolver;
-import dev.vatline.api.Deferred;
-import java.util.function.IntConsumer;
-import java.util.concurrent.CompletableFuture;
 
 /** What a quota must stop besides fields, rows and steps, and what it must not stop. */
 class FullVatTest {
@@ -98,31 +87,44 @@ class FullVatTest {
         }
     }
 
-    private final World world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+    private final World world =
+            World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
     private final Client client = world.client("east");
     private final Archive archive = create("archive");
 
     @Test
     void rowsStopAtTheQuota() {
-        assertStaysNearItsQuota(number -> client.future(archive.file(number, page(number))));
+        assertStaysNearItsQuota(number -> {
+            var _ = archive.file(number, page(number));
+        });
     }
 
     @Test
-    @ExpectedToFail(value = "a result that arrives does not draw on its vat's allowance", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a result that arrives does not draw on its vat's allowance",
+            withExceptions = AssertionError.class)
     void keptResultsStopAtTheQuota() {
         Archive author = create("author");
 
-        assertStaysNearItsQuota(number -> client.future(archive.order(number, author)));
+        assertStaysNearItsQuota(number -> {
+            var _ = archive.order(number, author);
+        });
     }
 
     @Test
-    @ExpectedToFail(value = "resolving a promise that the vat keeps does not count as growth", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "resolving a promise that the vat keeps does not count as growth",
+            withExceptions = AssertionError.class)
     void keptStreamsStopAtTheQuota() {
-        assertStaysNearItsQuota(number -> client.future(archive.append(page(number))));
+        assertStaysNearItsQuota(number -> {
+            var _ = archive.append(page(number));
+        });
     }
 
     @Test
-    @ExpectedToFail(value = "a failed call that is kept for a retry does not count as growth", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a failed call that is kept for a retry does not count as growth",
+            withExceptions = AssertionError.class)
     void keptFailuresStopAtTheQuota() {
         assertStaysNearItsQuota(number -> archive.reject(page(number)));
     }
@@ -133,10 +135,13 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(value = "any turn saves the new field, and a full vat may not grow by a byte", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "any turn saves the new field, and a full vat may not grow by a byte",
+            withExceptions = AssertionError.class)
     void itCanBeReadAfterAnUpgradeThatAddsAField() {
         Till shop = fullShop();
-        client.await(client.frontDesk().deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
+        client.await(client.frontDesk()
+                .deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
 
         Promise<String> version = shop.version();
         world.runUntil(version::isSettled);
@@ -162,7 +167,8 @@ class FullVatTest {
 
     private Till fullShop() {
         client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
-        Till shop = client.await(client.create("shop", Till.class, Blueprint.of("Shop").fromProgram("shop")));
+        Till shop = client.await(
+                client.create("shop", Till.class, Blueprint.of("Shop").fromProgram("shop")));
         Promise<String> never = client.promise(new CompletableFuture<String>());
         IntStream.range(0, 2000).forEach(_ -> client.release(shop.addAfter(never, 1)));
         client.await(shop.add(500));

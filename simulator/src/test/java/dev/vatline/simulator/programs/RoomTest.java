@@ -1,6 +1,5 @@
 package dev.vatline.simulator.programs;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a program keeps clear of a cut, hears of one, and recovers from it. */
 class RoomTest {
@@ -80,7 +80,9 @@ class RoomTest {
 
         @Override
         public Promise<List<Promise<Void>>> streamEach(int count) {
-            return Promise.of(IntStream.range(0, count).mapToObj(number -> stream(number, number + 1)).toList());
+            return Promise.of(IntStream.range(0, count)
+                    .mapToObj(number -> stream(number, number + 1))
+                    .toList());
         }
 
         @Override
@@ -155,8 +157,11 @@ class RoomTest {
         assertThat(client.await(sink.taken())).isEqualTo(ALL);
         assertThat(client.await(source.cuts())).isEqualTo(1);
     }
+
     @Test
-    @ExpectedToFail(value = "all who wait are given the same room, and none of it is reserved", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "all who wait are given the same room, and none of it is reserved",
+            withExceptions = AssertionError.class)
     void manyProducersInOneVatThatEachWaitForRoomAreNeverCut() {
         world.isolate("south");
         List<Promise<Void>> results = client.await(source.streamEach(ALL.size()));
@@ -164,8 +169,8 @@ class RoomTest {
         world.heal();
         world.runUntil(() -> results.stream().allMatch(Promise::isSettled));
 
-        assertThat(results.stream().flatMap(it -> it.failure().stream()).map(Failure::type)).isEmpty();
+        assertThat(results.stream().flatMap(it -> it.failure().stream()).map(Failure::type))
+                .isEmpty();
         assertThat(client.await(sink.taken())).containsExactlyInAnyOrderElementsOf(ALL);
     }
-
 }

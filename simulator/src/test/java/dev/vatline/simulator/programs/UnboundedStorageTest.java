@@ -261,11 +261,13 @@ class UnboundedStorageTest {
     void manySmallVatsLeaveRoomForTheirNeighbour() {
         client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
         Client other = world.client("east");
-        Till neighbour = other.await(other.create("neighbour", Till.class, Blueprint.of("Shop").fromProgram("shop")));
+        Till neighbour = other.await(
+                other.create("neighbour", Till.class, Blueprint.of("Shop").fromProgram("shop")));
         world.nodes().getFirst().leaveRoom(40L * PIECE_BYTES);
 
         for (int vat = 0; vat < 80; vat++) {
-            var _ = client.create("hoarder " + vat, Attic.class, Blueprint.of(Hoarder.class)).keep(0, piece(vat));
+            var _ = client.create("hoarder " + vat, Attic.class, Blueprint.of(Hoarder.class))
+                    .keep(0, piece(vat));
             world.run(Duration.ofMillis(50));
         }
         Promise<Long> total = neighbour.add(1);
@@ -283,7 +285,9 @@ class UnboundedStorageTest {
         Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
         Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
         Attic neighbour = second.await(second.create("neighbour", Attic.class, blueprint));
-        three.nodes().stream().filter(node -> !node.equals(three.leaderOf(0))).forEach(node -> node.leaveRoom(80L * PIECE_BYTES));
+        three.nodes().stream()
+                .filter(node -> !node.equals(three.leaderOf(0)))
+                .forEach(node -> node.leaveRoom(80L * PIECE_BYTES));
 
         for (int shelf = 0; shelf < 160; shelf++) {
             var _ = hoarder.keep(shelf, piece(shelf));

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second release wrote the saved folder by {@link #moveWithABacklog}. It left the count of a moved vat's backlog behind. */
 class SavedBacklogTest {
@@ -66,6 +67,22 @@ class SavedBacklogTest {
             cluster.settle();
 
             assertThat(cluster.spacesInUse()).doesNotContain(Space.CONNECTIONS);
+        }
+    }
+
+    /** The third release opened that folder an hour later, called {@code open}, and wrote this one. */
+    @Test
+    @ExpectedToFail(
+            value = "the third release sent the credit past the count, and nothing counts again",
+            withExceptions = AssertionError.class)
+    void norIsItIfTheThirdReleaseDeliveredIt(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-miscounted", data);
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(2)))
+                .adopt()) {
+            cluster.skip(Duration.ofDays(1));
+
+            assertThat(cluster.drivers().flatMap(driver -> driver.kernel().backlogs(10).stream()))
+                    .isEmpty();
         }
     }
 

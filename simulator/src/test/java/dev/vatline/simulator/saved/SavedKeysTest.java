@@ -1,5 +1,6 @@
 package dev.vatline.simulator.saved;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +94,46 @@ class SavedKeysTest {
                 Client client = open(cluster)) {
             assertThat(client.await(net(client, true, "bc", "ab"))).isEqualTo(2);
             assertReused(client, net(client, true, "ac", "bb"), Certainty.NOT_RUN);
+        }
+    }
+
+    @Test
+    void theNameOfASessionThatThisBuildOpenedIsFreedWhenItExpires(@TempDir Path data) {
+        useKeys(data);
+
+        assertThat(rowsThatNameTheSessionAMonthLater(data)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an earlier release's session has no number with which to free its name",
+            withExceptions = AssertionError.class)
+    void soIsTheNameOfOneThatAnEarlierReleaseOpened(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-keys", data);
+
+        assertThat(rowsThatNameTheSessionAMonthLater(data)).isEmpty();
+    }
+
+    private static List<String> rowsThatNameTheSessionAMonthLater(Path data) {
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                .adopt()) {
+            for (int week = 0; week < 4; week++) {
+                cluster.skip(Duration.ofDays(8));
+            }
+            return cluster.drivers()
+                    .flatMap(driver -> IntStream.range(0, 255)
+                            .boxed()
+                            .flatMap(first -> driver
+                                    .rows()
+                                    .scan(
+                                            new byte[] {first.byteValue()},
+                                            new byte[] {(byte) (first + 1)},
+                                            Integer.MAX_VALUE,
+                                            false)
+                                    .stream()))
+                    .map(row -> new String(row.key(), ISO_8859_1))
+                    .filter(key -> key.contains("payments"))
+                    .toList();
         }
     }
 
