@@ -6,6 +6,6 @@
 
 **Cause.** Heartbeats and reports waited behind the session's slowed calls.
 
-**Fix.** An exchange with no references goes ahead of those, and past the window. One with references must follow the calls on them, so a bare heartbeat goes beside it. A session of its own would not do, since a method's arguments must belong to the program's client.
+**Fix.** An exchange with no reports goes ahead of those, and past the window. One with reports [must follow them](answer-overtook-its-methods-calls.md), so a bare heartbeat goes beside it. A session of its own would not do, since a method's arguments must belong to the program's client.
 
 **Test.** `WorkersTest.aWorkerIsNotTakenForDeadWhileItsClientIsSlowed`

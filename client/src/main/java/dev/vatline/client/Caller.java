@@ -26,8 +26,8 @@ final class Caller {
     /** Whether it is the loop, which cannot wait for room to send. */
     boolean isLoop;
 
-    /** Whether its calls are a worker's exchanges, of which only two are ever under way. */
-    boolean isWorker;
+    /** Whether it is sending a worker's exchange that reports nothing. Only two are ever under way. */
+    boolean isHeartbeat;
 
     /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
     Outcome.@Nullable Failure refusal;

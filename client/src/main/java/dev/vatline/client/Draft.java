@@ -51,6 +51,9 @@ final class Draft implements Work {
     final @Nullable Trace trace;
     final List<Step> steps = new ArrayList<>(1);
 
+    /** A heartbeat does, or a worker that is slowed with its client would be taken for dead. A report follows what its method sent. */
+    final boolean overtakes;
+
     @Nullable
     Once once;
 
@@ -60,6 +63,7 @@ final class Draft implements Work {
     Draft(Caller caller) {
         this.caller = caller;
         this.trace = caller.trace;
+        this.overtakes = caller.isHeartbeat;
     }
 
     Draft add(Step step) {
@@ -70,14 +74,6 @@ final class Draft implements Work {
     void runAfterBlock(Runnable task) {
         afterBlock = afterBlock.isEmpty() ? new ArrayList<>() : afterBlock;
         afterBlock.add(task);
-    }
-
-    /** A worker that is slowed with its client would be taken for dead. With no references in it, its exchange need follow nothing. */
-    boolean overtakes() {
-        return caller.isWorker
-                && steps.stream()
-                        .allMatch(
-                                step -> step instanceof Call && step.mentions().isEmpty());
     }
 
     boolean hasCall() {

@@ -126,6 +126,10 @@ final class Held implements NameHandle {
     private int loans;
     private int loansAsArgument;
     private int releasesPutOff;
+
+    /** Whether a result or a call has brought it since its last release was put off. */
+    private boolean cameAgain;
+
     private volatile @Nullable Outcome outcome;
     private @Nullable CompletableFuture<Void> settled;
     private int waiters;
@@ -158,6 +162,7 @@ final class Held implements NameHandle {
     synchronized boolean markReleased() {
         if (loans > 0) {
             releasesPutOff++;
+            cameAgain = queuedCalls > 0;
             return false;
         }
         boolean isNew = !released && queuedCalls == 0;
@@ -179,7 +184,7 @@ final class Held implements NameHandle {
         if (--loans > 0) {
             return false;
         }
-        boolean isDue = releasesPutOff >= Math.max(1, loansAsArgument);
+        boolean isDue = !cameAgain && releasesPutOff >= Math.max(1, loansAsArgument);
         releasesPutOff = 0;
         loansAsArgument = 0;
         return isDue && markReleased();
@@ -192,10 +197,16 @@ final class Held implements NameHandle {
         }
     }
 
+    /** Notes that it comes to the program, or returns false if it has been released. */
+    synchronized boolean arrive() {
+        cameAgain = true;
+        return !released;
+    }
+
     /** Notes that a call that waits to start brings it, or returns false if it has been released. */
     synchronized boolean queue() {
         queuedCalls += released ? 0 : 1;
-        return !released;
+        return arrive();
     }
 
     synchronized void dequeue() {

@@ -55,7 +55,7 @@ final class Inbox {
             if (promise != null && promise.outcome() == null) {
                 List<Held> inside = List.of();
                 if (told.outcome() instanceof Outcome.Reference(long object)) {
-                    inside = List.of(handleFor(object, Inbox::isUsable));
+                    inside = List.of(handleFor(object, Held::arrive));
                     previewed.shown(promise, inside.getFirst());
                 }
                 settle(promise, told, inside);
@@ -86,8 +86,7 @@ final class Inbox {
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
             Held promise = holdings.find(told.promise());
-            Predicate<Held> take =
-                    promise == null || promise.arrivals == null ? Inbox::isUsable : promise.arrivals::take;
+            Predicate<Held> take = promise == null || promise.arrivals == null ? Held::arrive : promise.arrivals::take;
             List<Held> inside = acquire(told.outcome().references(), take);
             settleFollowing(surplus, take);
             settle(told, inside, surplus);
@@ -143,10 +142,6 @@ final class Inbox {
         promise.settle(outcome);
         promise.shared |= told.isThroughOthers();
         holdings.retireIfDone(promise);
-    }
-
-    private static boolean isUsable(Held held) {
-        return !held.released;
     }
 
     /** Counts one more copy of each name. */

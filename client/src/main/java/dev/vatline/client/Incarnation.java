@@ -340,7 +340,7 @@ final class Incarnation implements Line.Owner {
     private void pump() {
         ticker.wake();
         for (Work work : scope.intake.take()) {
-            if (work instanceof Draft draft && draft.overtakes()) {
+            if (work instanceof Draft draft && draft.overtakes) {
                 unbound.addFirst(draft);
             } else {
                 holdback.offer(work);
@@ -360,7 +360,7 @@ final class Incarnation implements Line.Owner {
         switch (work) {
             case Draft draft -> {
                 // What is past the window waits here, where that costs the cluster nothing.
-                boolean hasRoom = outbox.unsavedBytes() < allowedBytes || !draft.hasCall() || draft.overtakes();
+                boolean hasRoom = outbox.unsavedBytes() < allowedBytes || !draft.hasCall() || draft.overtakes;
                 return ready.isDone() && hasRoom && binder.bind(draft);
             }
             case Work.Release(Held held) -> scope.holdings.release(held);

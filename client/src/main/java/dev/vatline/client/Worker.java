@@ -108,7 +108,6 @@ public final class Worker {
         session.onLoop(() -> worker.ask(
                 () -> Promise.of(session.scope.directory().frontDesk().joinService(service)), joined -> {
                     worker.desk = joined.get();
-                    worker.caller.isWorker = true;
                     worker.exchangeIfDue();
                     worker.beatLater();
                 }));
@@ -164,7 +163,7 @@ public final class Worker {
         reserveBatch(room > 0);
         beatLater();
         List<Report> reports = sent.stream().map(AttemptReport::report).toList();
-        ask(() -> Objects.requireNonNull(desk).exchange(reports, room, role.posts), answer -> {
+        ask(() -> send(reports, room), answer -> {
             isExchanging = false;
             reserveBatch(false);
             Failure failure = answer.failure().orElse(null);
@@ -178,6 +177,15 @@ public final class Worker {
             exchangeIfDue();
             beatLater();
         });
+    }
+
+    private Promise<Batch> send(List<Report> reports, int room) {
+        caller.isHeartbeat = reports.isEmpty();
+        try {
+            return Objects.requireNonNull(desk).exchange(reports, room, role.posts);
+        } finally {
+            caller.isHeartbeat = false;
+        }
     }
 
     private List<AttemptReport> takeUnsent() {
@@ -252,9 +260,9 @@ public final class Worker {
         } else if (!isExchanging) {
             exchangeSoon();
         } else if (!isBeating) {
-            // An exchange with references may be waiting behind the program's own calls.
+            // An exchange with reports may be waiting behind the program's own calls.
             isBeating = true;
-            ask(() -> Objects.requireNonNull(desk).exchange(List.of(), 0, role.posts), answer -> {
+            ask(() -> send(List.of(), 0), answer -> {
                 isBeating = false;
                 take(answer.get());
             });

@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call, one answer or the rest of a worker's process harms no other call. */
@@ -39,10 +41,34 @@ class WorkersTest {
         Promise<List<Shelf>> check(List<Shelf> shelves);
     }
 
+    interface Desk extends Remote {
+        Checker checker();
+    }
+
     static final class Store extends Durable<Void> implements Shelf {
         @Override
         public Promise<Integer> put(byte[] document) {
             return Promise.of(document.length);
+        }
+    }
+
+    interface Ledger extends Remote {
+        void book();
+
+        Promise<Integer> bookings();
+    }
+
+    static final class Book extends Durable<Void> implements Ledger {
+        private int bookings;
+
+        @Override
+        public void book() {
+            bookings++;
+        }
+
+        @Override
+        public Promise<Integer> bookings() {
+            return Promise.of(bookings);
         }
     }
 
@@ -124,6 +150,37 @@ class WorkersTest {
         assertThatThrownBy(() -> given.getLast().put(new byte[0])).hasMessageContaining("released");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReleaseThatIsPutOffSparesAReferenceThatCameAfterIt(boolean comesInACall) {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        Shelf shelf = client.await(client.create("shelf", Shelf.class, Blueprint.of(Store.class)));
+        var work = new CompletableFuture<List<Shelf>>();
+        process.serve(NAME, Checker.class, shelves -> {
+            process.release(shelves.getFirst());
+            runs++;
+            return process.promise(work);
+        });
+        Promise<List<Shelf>> result = lane(Checker.class).check(List.of(shelf));
+        world.runUntil(() -> runs == 1);
+        List<Shelf> later = new ArrayList<>();
+        if (comesInACall) {
+            world.createService("desk", ServicePolicy.DEFAULT);
+            Checker keeper = process.export(Checker.class, shelves -> {
+                later.addAll(shelves);
+                return Promise.of(List.of());
+            });
+            process.serve("desk", Desk.class, () -> keeper);
+            client.await(client.lookup("desk", Desk.class).checker().check(List.of(shelf)));
+        } else {
+            later.add(process.await(process.lookup("shelf", Shelf.class)));
+        }
+        work.complete(List.of());
+        client.await(result);
+        world.settle();
+        assertThat(process.await(later.getFirst().put(new byte[3]))).isEqualTo(3);
+    }
+
     @Test
     void anExceptionInAStageIsAttemptedAgainAndARefusalInOneIsAnAnswer() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
@@ -151,6 +208,29 @@ class WorkersTest {
         assertThat(client.await(lane(Checker.class).check(List.of()), PATIENCE)).isEmpty();
         assertThat(client.await(lane(Checker.class).check(List.of(shelf)), PATIENCE))
                 .containsExactly(shelf);
+    }
+
+    @Test
+    void anAnswerDoesNotOutliveTheCallsThatItsMethodSent() {
+        start(new Caps(64 << 10, 1L << 30, 16L << 30, 64 << 10, 1_000_000), ServicePolicy.DEFAULT);
+        Ledger ledger = client.await(client.create("ledger", Ledger.class, Blueprint.of(Book.class)));
+        SimulatedClient mortal = world.clientProcess("mortal", "east", options -> options);
+        Client slowed = mortal.client();
+        Ledger theirs = slowed.await(slowed.lookup("ledger", Ledger.class));
+        Shelf stuck = slowed.newPromise(Shelf.class).promise().as(Shelf.class);
+        slowed.serve(NAME, Shelf.class, _ -> {
+            IntStream.range(0, 300).forEach(_ -> {
+                var _ = stuck.put(new byte[10_000]);
+            });
+            theirs.book();
+            return Promise.of(1);
+        });
+        for (int call = 0; call < 3; call++) {
+            client.await(lane(Shelf.class).put(new byte[0]), PATIENCE);
+        }
+        mortal.restart();
+        world.run(Duration.ofSeconds(5));
+        assertThat(client.await(ledger.bookings())).isEqualTo(3);
     }
 
     @Test
