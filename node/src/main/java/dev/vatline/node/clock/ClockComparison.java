@@ -123,6 +123,7 @@ public final class ClockComparison {
         loop.schedule(TICK_NANOS, this::tick);
         askAll();
         advance();
+        confirmations.settleContest();
         logOwnClock();
     }
 
@@ -270,7 +271,7 @@ public final class ClockComparison {
     /** Most of the jury decide. At a round's end so do fewer clocks, if all are within the tolerance of the time that it has. */
     private Optional<ClockMajority> verdict(Round of, boolean isOver) {
         List<ClockReading> all = of.readingsOf(of.peers);
-        boolean areEnough = time.isAgreed() || peers().speakForRegion(of.answers.keySet());
+        boolean areEnough = time.isAgreed() || peers().speakUnopposed(of.answers.keySet());
         return ClockMajority.among(of.readingsOf(peers().jury()), Math.max(2, peers().majority()))
                 .or(() -> isOver && areEnough && all.stream().allMatch(this::fits)
                         ? ClockMajority.among(all, Math.max(2, majorityOf(all.size())))

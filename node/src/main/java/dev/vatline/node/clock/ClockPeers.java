@@ -5,7 +5,9 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +31,7 @@ final class ClockPeers {
     private final Set<Integer> otherZones;
     private final Set<Integer> neighbours;
     private final Set<Integer> jury;
+    private final Map<String, Set<Integer>> jurorsByRegion = new TreeMap<>();
     private final boolean isPioneer;
 
     ClockPeers(int self, Charter charter) {
@@ -64,6 +67,12 @@ final class ClockPeers {
                 others.stream().sorted(Comparator.comparing(Member::place)).toList();
         int jurors = Math.min(others.size(), MOST_JURORS);
         jury = idsOf(IntStream.range(0, jurors).mapToObj(seat -> byPlace.get(seat * others.size() / jurors)));
+        jurorsByRegion.put(own.region(), new TreeSet<>());
+        for (int juror : jury) {
+            jurorsByRegion
+                    .computeIfAbsent(charter.map().node(juror).region(), _ -> new TreeSet<>())
+                    .add(juror);
+        }
     }
 
     /** Those that share a group with it, and if they are too few, the next in the map: first of its own region, which a cut leaves. */
@@ -118,8 +127,19 @@ final class ClockPeers {
         return peers.stream().filter(jury::contains).count() + 1 >= majority();
     }
 
+    /** Whether these and this node are enough while no other is known to disagree. */
+    boolean speakUnopposed(Set<Integer> peers) {
+        return speakForRegion(peers) || speakForMostRegions(peers);
+    }
+
+    /** Those that survive the loss of the largest region can be under half of the nodes. */
+    private boolean speakForMostRegions(Set<Integer> peers) {
+        long whole = jurorsByRegion.values().stream().filter(peers::containsAll).count();
+        return whole >= 2 && 2 * whole > jurorsByRegion.size();
+    }
+
     /** Whether these and this node are a whole region of three or more, or enough of a large one, and not of one zone alone. */
-    boolean speakForRegion(Set<Integer> peers) {
+    private boolean speakForRegion(Set<Integer> peers) {
         return peers.stream().filter(region::contains).count()
                         >= Math.clamp(region.size(), LEAST_PEERS, MOST_NEIGHBOURS)
                 && (otherZones.isEmpty() || peers.stream().anyMatch(otherZones::contains));

@@ -72,6 +72,13 @@ final class Confirmations {
         contested = count + 1;
     }
 
+    /** Asks though no kernel does, since most of the cluster may be out of reach by the time that one needs it. */
+    void settleContest() {
+        if (contested != 0 && waiting.isEmpty()) {
+            request(() -> {});
+        }
+    }
+
     /** Notes a peer's answer to all requests up to a number. Returns whether enough peers have now ended any. */
     boolean borneOut(int peer, long number) {
         answers.merge(peer, number, Math::max);
@@ -85,7 +92,7 @@ final class Confirmations {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .toList()) {
             agreeing.add(answer.getKey());
-            if (all.speakForCluster(agreeing) || (contested == 0 && all.speakForRegion(agreeing))) {
+            if (all.speakForCluster(agreeing) || (contested == 0 && all.speakUnopposed(agreeing))) {
                 contested = answer.getValue() >= contested ? 0 : contested;
                 if (!all.areNear(agreeing) && all.areNear(all.witnesses())) {
                     // The neighbour that was missing may be back by the next question.

@@ -197,6 +197,8 @@ final class Diversions {
             } else if (doubt != null && doubt.unanswered > 0 && doubt.answeredThrough == ClusterMap.NOBODY) {
                 doubt.answeredThrough = line.node();
             }
+        } else if (message instanceof PeerMessage.Ping) {
+            sender.reply(channels.here());
         } else if (!(message instanceof PeerMessage.OfLine)) {
             // Its sender has found the path cut, perhaps only in the direction that answers would take.
             if (!isJustProven(way)) {

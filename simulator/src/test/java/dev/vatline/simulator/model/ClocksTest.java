@@ -11,11 +11,13 @@ import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -534,6 +536,35 @@ class ClocksTest {
         cut.mend();
 
         assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void aStepThatIsLongOverDoesNotStopARegionThatIsLeftAlone() {
+        start(World.plan().regions("east", "west"));
+        for (SimulatedNode node : world.nodes().reversed()) {
+            node.setClockError(Duration.ofSeconds(5));
+            world.run(Duration.ofMillis(1_500));
+        }
+        world.run(Duration.ofSeconds(35));
+        world.nodesIn("west").forEach(SimulatedNode::crash);
+
+        Promise<Instant> time = desk.time();
+
+        assertThat(world.runUntil(time::isSettled, Duration.ofSeconds(20))).isTrue();
+    }
+
+    @Test
+    void twoSmallRegionsGoOnWithoutTheLargest() {
+        start(World.plan().nodesPerRegion(1).spreadReplicas());
+        world.startNode("west-1", "west");
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(new Amendment.Add("west-1", "west", Host.addressOf("west-1")))));
+        world.run(Duration.ofSeconds(30));
+        world.nodesIn("west").forEach(SimulatedNode::crash);
+
+        Promise<Instant> time = desk.time();
+
+        assertThat(world.runUntil(time::isSettled, Duration.ofSeconds(20))).isTrue();
     }
 
     private void useDeskOn(int kernel) {

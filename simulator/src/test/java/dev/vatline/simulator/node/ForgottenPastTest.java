@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
 class ForgottenPastTest {
@@ -251,6 +252,26 @@ class ForgottenPastTest {
 
         assertNeverServes(0);
         assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "any half of the other nodes clears it, also those that were down",
+            withExceptions = AssertionError.class)
+    void itIsNotClearedByNodesThatWereDownWhileItCommitted() {
+        start(1);
+        SimulatedNode keeper = world.node("east-0");
+        Image old = keeper.saveDisk();
+        List<SimulatedNode> absent = world.nodes().subList(1, 5);
+        absent.forEach(SimulatedNode::crash);
+        clientOn(0).kernel();
+        world.run(A_WHILE);
+        world.losePower();
+        keeper.restoreDisk(old);
+        keeper.restart();
+        absent.forEach(SimulatedNode::restart);
+
+        assertNeverServes(0);
     }
 
     @Test

@@ -54,6 +54,28 @@ class LostMapVersionsTest {
     private List<SimulatedNode> keepers;
     private SimulatedNode away;
 
+    @Test
+    void oneCutLinkHoldsUpNoChangeAfterAnOutage() {
+        world = World.plan().regions("east").nodesPerRegion(4).start();
+        operator = new Operator(world, "east");
+        world.run(A_WHILE);
+        world.losePower();
+        world.heal();
+        world.run(A_WHILE);
+        var _ = world.network()
+                .partition(
+                        List.of(world.node("east-0").host()),
+                        List.of(world.node("east-3").host()));
+        world.node("east-0").pause();
+        world.run(Duration.ofSeconds(3));
+        world.node("east-0").resume();
+        world.run(A_WHILE.multipliedBy(4));
+
+        issue("later");
+
+        assertThat(hasToken(world.node("east-0"), "later")).isTrue();
+    }
+
     @ParameterizedTest(name = "{0}, {1} lost")
     @CsvSource({
         "ONE_OLD_ONE_EMPTY_ONE_AWAY, 20",
