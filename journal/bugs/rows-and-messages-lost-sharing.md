@@ -1,15 +1,17 @@
-# A collection that was in one row or message twice came back as two
+# Keeping what rows and messages share changed deployed programs
 
-**How it showed.** A row held one list in two places. A later turn added to one, and the other lacked the item. The same held for steps' arguments, calls and results.
+**How it showed.** A row or a message that holds one list in two places comes back with two lists. A fix listed the shared places after each value, and read rows back on trial, as fields are. Programs that release 0.4.0 ran rightly then went wrong:
 
-Found by: a model that read the code, while fixing [the same for fields](constructor-split-a-shared-list.md).
+- After `deal.open(signers, signers)`, two of the receiver's fields were one list, and it paid nobody.
+- A feed's entry or a row with a map and its key set was refused.
+- A long list of records no longer fitted in a turn's budget.
 
-**Cause.** Only an object's fields recorded what they share.
+Found by: an independent test of that fix (by a model), on real nodes.
 
-**Fix.** A vat lists the shared places after the value. Earlier releases stop reading where the value ends, and get copies as before, so this needs no new cluster version. A row is read back on trial, as fields are.
+**Cause.** The manual says that these values are copied, and programs rely on it. Nothing in a value tells one that wants two lists from one that wants one.
 
-A message is not, which is a known issue. Its sender may not know the reader's types, and failing `return set.reversed()` or `step(order, order.lines())` would refuse ordinary programs.
+**Fix.** It is undone. Calls and results should give copies in any case, or a caller would decide which of its receiver's fields are one object.
 
-**Cost.** A program that put one mutable list in two places of a row, and relied on getting two, must make two. Each collection in a row or a message is noted as it is written.
+For rows it is a known issue. Keeping their sharing is safe only for jars that are deployed from then on, and kernels would have to be told which those are.
 
-**Tests.** `RandomValuesTest`, `SameAgainTest`, `RollbacksTest`.
+**Tests.** `SentCopiesTest`, `SameAgainTest`, `RandomValuesTest`.

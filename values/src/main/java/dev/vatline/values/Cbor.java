@@ -30,8 +30,8 @@ final class Cbor {
     static final int TRUE = 0xF5;
     static final int NULL = 0xF6;
 
-    /** Ends the list of shared places, which may follow a value. A reader that stops where the value ends gets copies. */
-    static final int SHARING_MARK = 0xF7;
+    /** Ends the list of {@link Dates}, which may follow a value. */
+    static final int DATES_MARK = 0xF7;
 
     static final int FLOAT = 0xFA;
     static final int DOUBLE = 0xFB;

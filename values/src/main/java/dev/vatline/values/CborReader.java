@@ -154,14 +154,14 @@ final class CborReader {
         }
     }
 
-    /** A reader at the list of shared places, if one follows the whole value. A step has one more byte after its mark. */
+    /** A reader at the list of {@link Dates}, if one follows the whole value. A step has one more byte after its mark. */
     @Nullable
-    CborReader atSharedPlaces() {
+    CborReader atDates() {
         int mark = bytes.length - 1;
-        if (mark > 0 && bytes[mark] != (byte) Cbor.SHARING_MARK) {
+        if (mark > 0 && bytes[mark] != (byte) Cbor.DATES_MARK) {
             mark--;
         }
-        if (mark <= 0 || bytes[mark] != (byte) Cbor.SHARING_MARK) {
+        if (mark <= 0 || bytes[mark] != (byte) Cbor.DATES_MARK) {
             return null;
         }
         CborReader value = new CborReader(bytes);
@@ -170,25 +170,8 @@ final class CborReader {
         if (value.offset >= mark) {
             return null;
         }
-        CborReader places = new CborReader(bytes);
-        places.offset = value.offset;
-        places.next();
-        return places;
-    }
-
-    /** A reader at the list of {@link Dates}, if one is between the shared places and their mark. */
-    @Nullable
-    CborReader atDates() {
-        CborReader places = atSharedPlaces();
-        if (places == null) {
-            return null;
-        }
-        places.skip();
-        if (places.offset == bytes.length || bytes[places.offset] == (byte) Cbor.SHARING_MARK) {
-            return null;
-        }
         CborReader dates = new CborReader(bytes);
-        dates.offset = places.offset;
+        dates.offset = value.offset;
         dates.next();
         return dates;
     }

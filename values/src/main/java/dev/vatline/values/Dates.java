@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /**
  * When the maps of one value were spelt out in JSON. A date holds from its offset to the next one's, so most values have one.
- * They are written after the value's shared places, where a reader that knows nothing of them never looks.
+ * They are written after the value, where a reader that knows nothing of them never looks.
  */
 final class Dates {
     static final long NONE = 0;

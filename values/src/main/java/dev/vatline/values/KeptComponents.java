@@ -143,13 +143,6 @@ public final class KeptComponents implements UnknownComponents {
         return followed;
     }
 
-    /** As {@link #followed}, and forgets them, for a row that the turn may yet replace. */
-    public List<Unknown> takeFollowed() {
-        List<Unknown> taken = followed;
-        followed = List.of();
-        return taken;
-    }
-
     public boolean isEmpty() {
         return byRecord == null;
     }

@@ -95,7 +95,6 @@ public final class RemoteMethod {
     public @Nullable Object[] readArguments(ValueReader in) {
         @Nullable Object[] arguments = new Object[parameters.size()];
         in.onUnknown(UnknownComponents.REFUSE);
-        in.shareAsWritten();
         boolean more = in.nextItem();
         for (int i = 0; i < arguments.length; i++) {
             Shape shape = parameters.get(i);

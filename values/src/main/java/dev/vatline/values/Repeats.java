@@ -88,18 +88,6 @@ public final class Repeats {
         return views;
     }
 
-    /** Whether anything that was written is shared, or is a view that a copy could not stand for. */
-    public boolean hasAny() {
-        return !pairs.isEmpty() || !views().isEmpty() || viewsWithRules() > 0;
-    }
-
-    /** How many ranges and reversed views of sets and maps were written. */
-    public long viewsWithRules() {
-        return mayBeViews.isEmpty()
-                ? 0
-                : mayBeViews.stream().filter(Views::hasRulesForAdding).count();
-    }
-
     /** For each repeat, the offset of its first place and then its own. */
     List<List<Integer>> pairs() {
         return pairs;

@@ -91,7 +91,7 @@ public interface Scope {
     /** Comes before a timer is saved or sent, and throws to refuse it. */
     default void writing(Timer timer) {}
 
-    /** Whether the holder is a program's vat, whose values also say what they share and which of their lists are linked. */
+    /** Whether the holder is a program's vat, whose values also say which of their lists are linked. */
     default boolean isProgram() {
         return false;
     }

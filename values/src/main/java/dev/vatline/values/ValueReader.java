@@ -141,13 +141,6 @@ public final class ValueReader {
         shared = places;
     }
 
-    /** As above, for the places that {@link ValueWriter#endWithRepeats} wrote. Returns them, if there are any. */
-    public @Nullable SharedValues shareAsWritten() {
-        CborReader places = in.atSharedPlaces();
-        shared = places == null ? null : new SharedValues(new ValueReader(places, references, null));
-        return shared;
-    }
-
     /** How many items a value has, which must be a list of fewer than 24. */
     public static int listSize(Value list) {
         return list.bytes()[0] & 0xFF & ~Cbor.MAJOR_BITS;

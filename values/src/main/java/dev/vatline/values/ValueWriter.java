@@ -51,7 +51,6 @@ public final class ValueWriter {
     private boolean isSent;
     private boolean isCall;
     private @Nullable Repeats repeats;
-    private boolean hasSharedPlaces;
     private @Nullable Dates dates;
     private long ownDateMillis;
     private @Nullable Shape declared;
@@ -80,13 +79,8 @@ public final class ValueWriter {
     /** The writer must not be used after this. */
     public Value finish() {
         if (dates != null) {
-            if (!hasSharedPlaces) {
-                out.head(Cbor.LIST, 0);
-            }
             dates.write(out);
-        }
-        if (hasSharedPlaces || dates != null) {
-            out.single(Cbor.SHARING_MARK);
+            out.single(Cbor.DATES_MARK);
         }
         Value value = new Value(out.finish(), references == null ? Value.EMPTY.references() : references.finish());
         spare[0] = out;
@@ -114,7 +108,6 @@ public final class ValueWriter {
     /** Says that the value is a message or a result, which nothing checks against a declared type. */
     void expectSent() {
         isSent = true;
-        keepsSharing = scope.isProgram();
     }
 
     /** Says that the value is a call, whose parameters give its resolvers their types. */
@@ -146,16 +139,6 @@ public final class ValueWriter {
         if (repeats != null && !repeats.pairs().isEmpty()) {
             out.lengthenList();
             value(repeats.pairs());
-        }
-    }
-
-    /** As {@link #appendRepeats}, but after a value of any kind, for {@link ValueReader#shareAsWritten}. */
-    public void endWithRepeats() {
-        keepsSharing = false;
-        if (repeats != null && !repeats.pairs().isEmpty()) {
-            itemCount = 0;
-            value(repeats.pairs());
-            hasSharedPlaces = true;
         }
     }
 

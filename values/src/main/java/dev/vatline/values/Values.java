@@ -17,7 +17,6 @@ public final class Values {
         out.expectSent();
         out.restore(scope.kept(), KeptComponents.Use.RESULT);
         out.value(object);
-        out.endWithRepeats();
         return out.finish();
     }
 
@@ -36,7 +35,6 @@ public final class Values {
         }
         ValueReader in = ValueReader.open(value, scope);
         in.onUnknown(unknown);
-        in.shareAsWritten();
         if (unknown instanceof KeptComponents) {
             in.expectSaved();
         }
@@ -73,7 +71,6 @@ public final class Values {
             out.value(arguments.get(i));
         }
         out.endList();
-        out.endWithRepeats();
     }
 
     /** The method that a message names, or "?" if it is malformed. Its arguments are not read. */

@@ -5,11 +5,9 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -61,17 +59,6 @@ public final class Views {
     static Object storeOf(Object collection) {
         Object inside = unwrapped(collection);
         return inside instanceof TreeSet && behind(inside) instanceof TreeMap<?, ?> map ? map : inside;
-    }
-
-    /** Whether it is a set that passes additions on to another set, or such a map. It then bounds them, or puts them first. */
-    static boolean hasRulesForAdding(Object collection) {
-        Object view = unwrapped(collection);
-        Object shown = behind(view);
-        if (view instanceof TreeSet) {
-            return !(shown instanceof TreeMap);
-        }
-        return ((view instanceof Map && shown instanceof Map) || (view instanceof Set && shown instanceof Set))
-                && view.getClass().getEnclosingClass() != Collections.class;
     }
 
     @SuppressWarnings("NonApiType")

@@ -10,10 +10,8 @@ import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.FieldAccess;
 import dev.vatline.values.KeptComponents;
-import dev.vatline.values.Repeats;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
-import dev.vatline.values.Unknown;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueWriter;
@@ -24,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -73,9 +70,6 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     /** The rows that were given a {@linkplain KeptComponents#newcomers newcomer}, by whole key. */
     private @Nullable Set<byte[]> withNewcomers;
-
-    /** For each row that was written, its {@linkplain KeptComponents#followed followed} components. */
-    private @Nullable IdentityHashMap<Value, List<Unknown>> followed;
 
     /** The removed rows whose unknown components live on elsewhere, by whole key. */
     private @Nullable Set<byte[]> handedOut;
@@ -168,30 +162,17 @@ public final class RowTable<K, V> implements Table<K, V> {
         int newcomers = scope.kept().newcomers();
         ValueWriter out = ValueWriter.start(scope);
         out.declare(slot().values());
-        if (slot().isMutable() && scope.isProgram()) {
-            out.keepSharing();
-        }
         write(whole, value, out);
-        out.endWithRepeats();
         inKey.forEach(out::keep);
         Value row = out.finish();
-        List<Unknown> rewritten = scope.kept().takeFollowed();
         check.accept(row);
         RoundTrip.require(key, slot().keys().shape(), scope);
         RoundTrip.require(value, slot().values(), scope);
-        Repeats written = out.noted();
-        if (written != null && written.hasAny()) {
-            SharedRows.requireKept(value, row, written, slot(), scope);
-        }
         if (scope.kept().newcomers() > newcomers) {
             withNewcomers = withNewcomers == null ? new TreeSet<>(Arrays::compareUnsigned) : withNewcomers;
             withNewcomers.add(whole);
         }
         change(whole, Optional.of(row), value, updated);
-        if (!rewritten.isEmpty()) {
-            followed = followed == null ? new IdentityHashMap<>() : followed;
-            followed.put(row, rewritten);
-        }
         scope.handled(whole.length + row.sizeBytes());
     }
 
@@ -380,9 +361,6 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     private void scanSaved(Value row, Losses losses) {
         UnknownScan.of(row, slot().values(), losses::saved);
-        if (followed != null) {
-            followed.getOrDefault(row, List.of()).forEach(losses::saved);
-        }
     }
 
     /** A row that is read and then put again keeps the components that this version does not know, as an object keeps its fields. */

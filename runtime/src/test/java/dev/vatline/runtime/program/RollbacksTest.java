@@ -100,27 +100,6 @@ class RollbacksTest {
     }
 
     @Test
-    void whatARowSharesWithAnUnknownComponentStaysSharedAndIsNotDropped() {
-        String table = " Table<Long, Box> t = table();";
-        String add = "case 'add' -> t.update(1L, box -> { box.all().add(1L); return box; });";
-        Versions app = new Versions(source(
-                "record Box(List<Long> all) {}" + table,
-                add + "case 'drop' -> { t.put(1L, t.get(1L)); t.remove(1L); }",
-                "0"));
-        String share = "case 'share' -> { var l = new ArrayList<Long>(); t.put(1L, new Box(l, l)); }";
-        assertThat(app.upgrade(source(
-                        "record Box(List<Long> all, List<Long> same) {}" + table, add + share, "t.get(1L).same()")))
-                .isEmpty();
-        app.run("share");
-
-        app.switchTo(1);
-        assertThat(app.run("add")).isEqualTo("0");
-        assertThat(app.run("drop")).startsWith("parked: WouldLoseData");
-        app.switchTo(2);
-        assertThat(app.run("add")).isEqualTo("[1, 1]");
-    }
-
-    @Test
     void whatIsSharedWithAnUnknownFieldOrComponentStaysShared() {
         Versions app = new Versions(source(
                 "record Box(int n) {} List<I> first = new ArrayList<>(); List<String> a = new ArrayList<>(); Box box;",

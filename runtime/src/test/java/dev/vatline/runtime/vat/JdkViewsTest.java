@@ -184,13 +184,8 @@ class JdkViewsTest {
 
     @ParameterizedTest
     @EnumSource
-    void aViewIsRefusedOnlyIfItIsOfAnotherFieldOrHasRulesForAdding(Kind kind) {
-        switch (kind) {
-            case REVERSED_SET, REVERSED_MAP, RANGE_OF_A_MAP, RANGE_OF_A_SET, EMPTY_RANGE ->
-                assertThatThrownBy(() -> bench.ask(shop, "keep", kind, false))
-                        .hasMessageContaining("without its bounds");
-            default -> assertThat(bench.ask(shop, "keep", kind, false)).isEqualTo("kept");
-        }
+    void aViewIsRefusedOnlyIfItIsOfAnotherField(Kind kind) {
+        assertThat(bench.ask(shop, "keep", kind, false)).isEqualTo("kept");
         assertThatThrownBy(() -> bench.ask(shop, "keep", kind, true))
                 .hasMessageFindingMatch("field Shop.other\\w+: it is a view of (items|entries),");
     }

@@ -167,8 +167,8 @@ class ViewsTest {
     }
 
     @Test
-    void anEmptyRangeOfASortedSetIsRefusedForItsBounds() {
-        assertThatThrownBy(() -> bench.ask(shop, "run", "empty tail")).hasMessageContaining("without its bounds");
+    void anEmptyRangeOfASortedSetIsSaved() {
+        assertThat(bench.ask(shop, "run", "empty tail")).isEqualTo("done");
     }
 
     @ParameterizedTest
