@@ -21,6 +21,8 @@ Any other new record of that class parks the turn if it may be a changed copy: i
 | Inherit only in `update` | `put(k, get(k).plus(n))` is as common, and `update(k, _ -> fresh)` is as doubtful. |
 | Park every turn that makes a record of such a class | Fields are read in every turn, so one newer entry in a list would stop all appends. |
 
+**Components that were removed on purpose** are [outside all this](bugs/removed-component-parked-turns.md), since no version is coming for a parked turn.
+
 **What cannot be decided.** Take a row `Day(cents = 100)` with an unknown fee, and a turn that reads it and puts `Day(0)`. One program has withdrawn 100, and the fee must stay. Another has begun a new day, and it must go. Their reads and writes are the same.
 The key is taken for the entity, as in SQL, because the only other answer is to write no row after a rollback. A record of numbers alone that is made anew for another key is likewise either a copy or a stranger, and is taken for a stranger. Both are known issues.
 

@@ -6,10 +6,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The unknown components of the records that one turn has read from saved state. Wherever such a record goes they go too, or the turn has a {@link #loss}. */
+/**
+ * The unknown components of the records that one turn has read from saved state. Wherever such a record goes they go too, or the
+ * turn has a {@link #loss}. Those that were removed on purpose stay in fields and rows.
+ */
 public final class KeptComponents implements UnknownComponents {
     /** What a record is written for. */
     public enum Use {
@@ -29,6 +33,7 @@ public final class KeptComponents implements UnknownComponents {
     /** The records that must be written somewhere before the turn ends, and have not been yet. */
     private @Nullable IdentityHashMap<Object, List<Unknown>> owed;
 
+    private Set<String> removed = Set.of();
     private boolean isOwing;
     private List<Unknown> followed = List.of();
 
@@ -38,8 +43,9 @@ public final class KeptComponents implements UnknownComponents {
             byRecord = new IdentityHashMap<>();
         }
         byRecord.put(record, components);
-        if (provenance != null) {
-            provenance.partlyKnown(record, components.getFirst());
+        List<Unknown> wanted = stillWanted(components);
+        if (provenance != null && !wanted.isEmpty()) {
+            provenance.partlyKnown(record, wanted.getFirst());
         }
         if (isOwing) {
             owed = owed == null ? new IdentityHashMap<>() : owed;
@@ -50,6 +56,22 @@ public final class KeptComponents implements UnknownComponents {
     /** Starts to note where records come from, and where they go. */
     public void trace() {
         provenance = new Provenance();
+    }
+
+    /** Says which components were removed on purpose. No version is coming that a turn could wait for, to pass them on. */
+    public void removed(Set<String> names) {
+        removed = names;
+    }
+
+    /** Whether a row's unknown components are all removed ones, which stay with any record of its class that has none of its own. */
+    public boolean staysInItsRow(Object row, Object next) {
+        return row.getClass() == next.getClass() && of(next).isEmpty() && stillWanted(of(row)).isEmpty();
+    }
+
+    private List<Unknown> stillWanted(List<Unknown> components) {
+        return removed.isEmpty() || components.isEmpty()
+                ? components
+                : components.stream().filter(each -> !removed.contains(each.name())).toList();
     }
 
     /** Hears of each record that is read, from anywhere. */
@@ -124,10 +146,11 @@ public final class KeptComponents implements UnknownComponents {
             owed.remove(record);
         }
         List<Unknown> components = of(record);
+        List<Unknown> wanted = stillWanted(components);
         if (provenance != null) {
-            provenance.written(record, !components.isEmpty(), use);
+            provenance.written(record, !wanted.isEmpty(), use);
         }
-        return components;
+        return use == Use.SAVED ? components : wanted;
     }
 
     /** Notes that one has been written with the present state of an object that it shares. */

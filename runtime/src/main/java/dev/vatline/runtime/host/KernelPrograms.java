@@ -11,6 +11,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.service.ServiceProgram;
@@ -32,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -40,8 +42,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
-    /** A program as this kernel has it. */
-    private record Installed(Installation installation, LoadedProgram current) {}
+    /**
+     * A program as this kernel has it.
+     *
+     * @param removed the names of the components that were removed on purpose
+     */
+    private record Installed(Installation installation, LoadedProgram current, Set<String> removed) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -231,10 +237,10 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed(delivery);
         Installation installation = program.installation();
         if (isBehind(installation, delivery)) {
-            return runner(delivery, installation, load(installation, delivery.earlierVersion(), delivery))
+            return runner(delivery, program, load(installation, delivery.earlierVersion(), delivery))
                     .run(directories);
         }
-        TurnRunner first = runner(delivery, installation, program.current());
+        TurnRunner first = runner(delivery, program, program.current());
         Turn turn = first.run(directories);
         if (first.progress() == TurnRunner.Progress.STARTED
                 || installation.staged().isEmpty()) {
@@ -242,8 +248,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         }
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
-        TurnRunner next = runner(
-                delivery, installation, load(installation, installation.staged().get(), delivery));
+        TurnRunner next = runner(delivery, program, load(installation, installation.staged().get(), delivery));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
@@ -255,12 +260,13 @@ public final class KernelPrograms implements Programs, Surroundings {
                 && !installation.current().equals(vat.earlierVersion());
     }
 
-    private TurnRunner runner(Delivery delivery, Installation installation, LoadedProgram jar) {
+    private TurnRunner runner(Delivery delivery, Installed program, LoadedProgram jar) {
+        Installation installation = program.installation();
         return new TurnRunner(
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
-                        .doubting(installation.doubtful()),
+                        .doubting(installation.doubtful()).without(program.removed()),
                 jar.codeOf(programOf(delivery)));
     }
 
@@ -268,10 +274,20 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed.get(programOf(delivery));
         if (program == null) {
             Installation installation = installation(delivery);
-            program = new Installed(installation, load(installation, installation.current(), delivery));
+            LoadedProgram current = load(installation, installation.current(), delivery);
+            program = new Installed(installation, current, removedComponents(installation, current, delivery));
             installed.put(programOf(delivery), program);
         }
         return program;
+    }
+
+    /** By the history that comes before each change, which release 0.4.0 sent too. */
+    private Set<String> removedComponents(Installation installation, LoadedProgram current, Delivery delivery) {
+        return installation.doubtful().isPresent()
+                        && findHostRow("histories", programOf(delivery), delivery) instanceof Schema history
+                        && history.hasRemovedComponents()
+                ? history.removedComponents(Schema.of(jar(installation.current(), delivery), current.durableTypes()))
+                : Set.of();
     }
 
     /** A jar that an earlier release deployed runs only if this one would deploy it. */

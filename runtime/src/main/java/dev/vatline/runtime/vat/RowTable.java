@@ -372,6 +372,9 @@ public final class RowTable<K, V> implements Table<K, V> {
         if (copies != null && copies.stream().anyMatch(copy -> copy == value)) {
             copiesOf(whole).addAll(copies);
             out.record(value, kept.of(value));
+        } else if (copies != null && kept.staysInItsRow(copies.getLast(), value)) {
+            copiesOf(whole).add(copies.getLast());
+            out.record(value, kept.of(copies.getLast()));
         } else if (copies != null && kept.passOn(copies, value)) {
             copiesOf(whole).add(value);
             out.record(value, kept.of(value));

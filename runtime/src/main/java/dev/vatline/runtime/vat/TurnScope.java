@@ -86,6 +86,12 @@ public final class TurnScope implements Scope {
         return this;
     }
 
+    /** Says which components were removed on purpose. */
+    public TurnScope without(Set<String> removed) {
+        kept.removed(removed);
+        return this;
+    }
+
     /** Says what other versions had in the place of each record. */
     public TurnScope recalling(Function<Class<?>, List<EarlierForm>> forms) {
         earlierForms = forms;

@@ -1,0 +1,146 @@
+package dev.vatline.runtime.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Act;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A component that an upgrade removed stays in its row, and holds up no message. The kernel is told only what release 0.4.0 told it. */
+class RemovedComponentsTest {
+    private static final String CARD = ", Optional<String> card";
+    private static final String FEE = ", Optional<Long> fee";
+    private static final String PROGRAM = """
+            record Pay(String id %s) {} record Refund(String id %s) {}
+            interface I extends Remote { void put(Pay pay); Promise<Pay> find(); void take(Pay pay); void go(String way); Promise<String> taken();
+              void keep(Refund refund); Promise<Refund> refund(); }
+            interface S { void take(Pay pay); void got(Promise<Pay> found); }
+            class A extends Durable<S> implements I, S { Table<Long, Pay> t = table(); Refund refund; String taken;
+              public void put(Pay pay) { t.put(1L, pay); }
+              public Promise<Pay> find() { return Promise.of(t.get(1L)); }
+              public void keep(Refund refund) { this.refund = refund; }
+              public Promise<Refund> refund() { return Promise.of(refund); }
+              public void take(Pay pay) { taken = pay.id(); }
+              public Promise<String> taken() { return Promise.of(taken); }
+              public void got(Promise<Pay> found) { take(found.get()); }
+              public void go(String way) { I self = export(I.class, this); switch (way) {
+                case "call" -> self.take(t.get(1L));
+                case "step" -> later().take(t.get(1L));
+                case "result" -> { var found = self.find(); after(found).got(found); }
+                case "copy" -> later().take(new Pay(t.get(1L).id() NULLS));
+                default -> t.update(1L, old -> new Pay(way NULLS)); } } }""";
+
+    record Carded(String id, String card) {}
+
+    record Charged(String id, long fee) {}
+
+    private final Bench kernel = new Bench(
+            "app",
+            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
+    private Schema history;
+    private boolean sendsHistory = true;
+    private final byte[] first = upgrade(CARD, "");
+    private final long vat = kernel.create("app.A");
+
+    RemovedComponentsTest() {
+        kernel.call(vat, "put", new Carded("ann", "4111"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"call", "step", "result", "copy"})
+    void anOldRowIsPassedOnWithoutIt(String way) {
+        upgrade("", "");
+        Turn turn = kernel.call(vat, "go", way);
+        assertThat(turn.isParked()).isFalse();
+        for (Act.Send call : Bench.acts(turn, Act.Send.class)) {
+            kernel.settle(call.result(), kernel.deliver(vat, call.message()).outcome());
+        }
+        Bench.acts(turn, Act.Await.class).forEach(kernel::resume);
+
+        assertThat(kernel.ask(vat, "taken")).isEqualTo("ann");
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
+    }
+
+    @Test
+    void aRowThatWasUpdatedStillHasItAfterARollback() {
+        upgrade("", "");
+        kernel.call(vat, "go", "anne");
+        install(first);
+
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=anne, card=4111}");
+    }
+
+    @Test
+    void aNewerVersionsComponentStillGoesWithItsRecord() {
+        byte[] second = upgrade("", "");
+        upgrade("", FEE);
+        kernel.call(vat, "keep", new Charged("bo", 25));
+        install(second);
+
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
+        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
+    }
+
+    @Test
+    void evenIfItHasTheRemovedOnesName() {
+        byte[] second = upgrade("", "");
+        upgrade("", CARD);
+        kernel.call(vat, "keep", new Carded("bo", "5500"));
+        install(second);
+
+        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, card=5500}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing tells it from an update of the row", withExceptions = AssertionError.class)
+    void anotherRecordThatTookItsRowDoesNotHaveItAfterARollback() {
+        upgrade("", "");
+        kernel.call(vat, "go", "bo");
+        install(first);
+
+        assertThat(kernel.ask(vat, "find")).asString().doesNotContain("4111");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The history does not say which version removed it", withExceptions = AssertionError.class)
+    void aVersionFromBeforeItWasAddedStillPassesItOn() {
+        upgrade(CARD, FEE);
+        kernel.call(vat, "keep", new Charged("bo", 25));
+        upgrade("", "");
+        install(first);
+
+        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "With no history, a removal looks like a rollback", withExceptions = AssertionError.class)
+    void oneThatWasRemovedBeforeKernelsKeptHistoriesHoldsUpNoCall() {
+        sendsHistory = false;
+        anOldRowIsPassedOnWithoutIt("call");
+    }
+
+    private byte[] upgrade(String ofPay, String ofRefund) {
+        byte[] jar = Jars.compile(PROGRAM.formatted(ofPay, ofRefund).replace("NULLS", ofPay.isEmpty() ? "" : ", Optional.empty()"));
+        Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
+        history = history == null ? schema : new Upgrade(history, schema).merged();
+        if (sendsHistory) {
+            kernel.ask(Names.host(0), "keepHistory", "app", history);
+        }
+        install(jar);
+        return jar;
+    }
+
+    private void install(byte[] jar) {
+        kernel.ask(Names.host(0), "install", "app", Jar.digest(jar), null, List.of(), List.of(jar), history.componentNames());
+    }
+}
