@@ -65,13 +65,17 @@ public final class KeptComponents implements UnknownComponents {
 
     /** Whether a row's unknown components are all removed ones, which stay with any record of its class that has none of its own. */
     public boolean staysInItsRow(Object row, Object next) {
-        return row.getClass() == next.getClass() && of(next).isEmpty() && stillWanted(of(row)).isEmpty();
+        return row.getClass() == next.getClass()
+                && of(next).isEmpty()
+                && stillWanted(of(row)).isEmpty();
     }
 
     private List<Unknown> stillWanted(List<Unknown> components) {
         return removed.isEmpty() || components.isEmpty()
                 ? components
-                : components.stream().filter(each -> !removed.contains(each.name())).toList();
+                : components.stream()
+                        .filter(each -> !removed.contains(each.name()))
+                        .toList();
     }
 
     /** Hears of each record that is read, from anywhere. */

@@ -74,7 +74,8 @@ public final class Parts {
         return true;
     }
 
-    private static boolean canChange(Object value) {
+    /** False for a constant such as {@code List.of()}, which unrelated values can share. */
+    public static boolean canChange(Object value) {
         return value.getClass().isArray() ? Array.getLength(value) > 0 : Repeats.isMutable(Views.unwrapped(value));
     }
 

@@ -11,8 +11,8 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
-import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.RecordHistory;
+import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
@@ -248,7 +248,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         }
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
-        TurnRunner next = runner(delivery, program, load(installation, installation.staged().get(), delivery));
+        TurnRunner next = runner(
+                delivery, program, load(installation, installation.staged().get(), delivery));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
@@ -266,7 +267,8 @@ public final class KernelPrograms implements Programs, Surroundings {
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
-                        .doubting(installation.doubtful()).without(program.removed()),
+                        .doubting(installation.doubtful())
+                        .without(program.removed()),
                 jar.codeOf(programOf(delivery)));
     }
 

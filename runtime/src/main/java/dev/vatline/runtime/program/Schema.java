@@ -178,11 +178,14 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         Set<String> removed = new TreeSet<>();
         Set<String> newer = new TreeSet<>();
         parts.forEach((path, part) -> {
-            if (part.role() == Role.COMPONENT && running.parts.containsKey(part.parent()) && !running.parts.containsKey(path)) {
+            if (part.role() == Role.COMPONENT
+                    && running.parts.containsKey(part.parent())
+                    && !running.parts.containsKey(path)) {
                 Part record = parts.get(part.parent());
                 boolean isRemoved = part.is(Mark.REMOVED);
                 if (!isRemoved || (record != null && !record.is(Mark.REMOVED))) {
-                    (isRemoved ? removed : newer).add(path.substring(part.parent().length() + 1));
+                    (isRemoved ? removed : newer)
+                            .add(path.substring(part.parent().length() + 1));
                 }
             }
         });

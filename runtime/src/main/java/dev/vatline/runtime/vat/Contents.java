@@ -9,6 +9,7 @@ import dev.vatline.values.Scalar;
 import dev.vatline.values.Shape;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -26,16 +27,25 @@ final class Contents {
     /** One collection, map or array, and what was directly in it. */
     record Container(Object object, List<?> items) {
         boolean hasChanged() {
-            List<?> now = itemsOf(object);
-            boolean isSame = now.size() == items.size();
-            for (int i = 0; isSame && i < now.size(); i++) {
-                isSame = Parts.areSame(items.get(i), now.get(i));
+            if (object instanceof Map<?, ?> map) {
+                return 2 * map.size() != items.size() || differs(map.keySet(), 0) || differs(map.values(), map.size());
             }
-            return !isSame;
+            Collection<?> now = object instanceof Collection<?> collection ? collection : itemsOf(object);
+            return now.size() != items.size() || differs(now, 0);
         }
 
-        boolean isEmpty() {
-            return itemsOf(object).isEmpty();
+        private boolean differs(Collection<?> now, int from) {
+            int at = from;
+            for (Object item : now) {
+                if (at == items.size() || !Parts.areSame(items.get(at++), item)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+
+        boolean canChange() {
+            return Parts.canChange(object);
         }
     }
 
@@ -50,9 +60,13 @@ final class Contents {
     }
 
     static Contents of(@Nullable Object value) {
-        List<Container> containers = new ArrayList<>();
+        List<Container> containers = new ArrayList<>(2);
         collect(value, containers);
         return new Contents(value, containers);
+    }
+
+    static boolean isEmpty(Object container) {
+        return itemsOf(container).isEmpty();
     }
 
     /** A set by identity. */
@@ -72,7 +86,27 @@ final class Contents {
     }
 
     boolean hasChanged() {
-        return containers.stream().anyMatch(Container::hasChanged);
+        for (int i = 0; i < containers.size(); i++) {
+            if (containers.get(i).hasChanged()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a record's constructor may have copied the collections that it was made with. */
+    boolean mayBeCopied() {
+        return mayCopy(value);
+    }
+
+    private static boolean mayCopy(@Nullable Object part) {
+        if (!(part instanceof Record)) {
+            return false;
+        }
+        RecordType type = RecordType.of(part.getClass());
+        return type.isPlain()
+                ? Arrays.stream(type.components(part)).anyMatch(Contents::mayCopy)
+                : !of(part).containers.isEmpty();
     }
 
     List<Object> objects() {
@@ -113,7 +147,9 @@ final class Contents {
                 || value.getClass().isArray()) {
             List<?> items = itemsOf(value);
             found.add(new Container(value, items));
-            items.forEach(item -> collect(item, found));
+            for (int i = 0; i < items.size(); i++) {
+                collect(items.get(i), found);
+            }
         } else if (value instanceof Optional<?> optional) {
             collect(optional.orElse(null), found);
         } else if (value instanceof Ready.Fulfilled<?> promise) {

@@ -1,16 +1,16 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.runtime.vat.Contents.Container;
-import dev.vatline.values.Parts;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +25,14 @@ final class RowCopies {
         Contents put = Contents.NONE;
 
         /** The copies that were got since. */
-        List<Contents> got = new ArrayList<>();
+        List<Contents> got = new ArrayList<>(0);
 
-        /** The containers of earlier copies, in whose place another was put. */
-        final IdentityHashMap<Object, Container> outdated = new IdentityHashMap<>(0);
+        /** Most rows are got at most once and put once, and need none. */
+        @Nullable
+        EarlierCopies earlier;
 
-        /** Those of the other earlier copies. They are watched only if some earlier copy is put back. */
-        final IdentityHashMap<Object, Container> spent = new IdentityHashMap<>(0);
-
-        /** Most rows are put once, so these join {@link #spent} only at the next put. */
-        List<Contents> newlySpent = List.of();
+        /** The copy that such a put replaced, in case another follows. */
+        List<Contents> spent = List.of();
 
         Row(String table) {
             this.table = table;
@@ -48,6 +46,17 @@ final class RowCopies {
     private final List<Contents> newlyReturned = new ArrayList<>();
 
     private @Nullable Set<Object> returned;
+    private Contents lastPut = Contents.NONE;
+
+    /** The containers in all fields and rows as the turn ends, once that is needed. */
+    private @Nullable Set<Object> saved;
+
+    /** Runs work that is not charged to the turn. */
+    private final Consumer<Runnable> uncharged;
+
+    RowCopies(Consumer<Runnable> uncharged) {
+        this.uncharged = uncharged;
+    }
 
     void got(RowTable<?, ?> table, byte[] key, Object value) {
         Contents copy = Contents.of(value);
@@ -60,100 +69,50 @@ final class RowCopies {
         newlyReturned.add(Contents.of(value));
     }
 
+    /** Notes that a table has returned the value that was put last. */
+    void returnedLastPut() {
+        newlyReturned.add(lastPut);
+    }
+
     /**
-     * A null value is a removal.
+     * A null value is a removal. The turn is charged for noting each copy, but not for comparing them, which keeps about as much again.
      *
      * @param updated the copy that the value was made from, if that is known
      */
     void put(RowTable<?, ?> table, byte[] key, @Nullable Object value, @Nullable Object updated) {
         Row row = row(table, key);
         Contents put = Contents.of(value);
-        List<Contents> copies = new ArrayList<>(row.got);
-        requireNoneOutdated(put, row);
-        boolean isPutBack = isEarlierCopy(put, row);
-        if (!row.put.containers().isEmpty()) {
-            copies.add(row.put);
+        Contents copy = row.got.isEmpty() ? Contents.NONE : row.got.getFirst();
+        boolean isFirst = row.put == Contents.NONE && row.got.size() < 2;
+        if (isFirst && (copy.value() == value || !copy.hasChanged())) {
+            row.spent = copy.value() == value ? List.of() : row.got;
+        } else {
+            uncharged.accept(() -> replace(row, put, updated));
         }
-        if (isPutBack) {
-            put.containers().forEach(container -> row.spent.remove(container.object()));
-            outdate(copies, put, updated, row, true);
-            row.spent.forEach(row.outdated::putIfAbsent);
-            row.spent.clear();
-        } else if (copies.size() > 1 && value != null) {
-            outdate(copies, put, updated, row, false);
-        }
-        copies.removeIf(copy -> copy.value() == value);
-        copies.replaceAll(copy -> Contents.of(copy.value()));
-        row.newlySpent = copies;
         row.put = put;
-        row.got = new ArrayList<>();
+        row.got = new ArrayList<>(0);
+        lastPut = put;
     }
 
-    /** Whether any part of it was in the row once, but is not in what was put last. */
-    private static boolean isEarlierCopy(Contents put, Row row) {
-        if (!row.newlySpent.isEmpty()) {
-            row.newlySpent.forEach(copy -> copy.containers().forEach(each -> row.spent.put(each.object(), each)));
-            row.put.containers().forEach(each -> row.spent.remove(each.object()));
+    private void replace(Row row, Contents put, @Nullable Object updated) {
+        if (row.earlier == null) {
+            row.earlier = new EarlierCopies(this::wasReturned);
+            row.earlier.spend(row.spent, row.put);
         }
-        return (!row.spent.isEmpty() && put.hasAnyOf(row.spent.keySet()))
-                || (!row.outdated.isEmpty() && put.hasAnyOf(row.outdated.keySet()));
-    }
-
-    /**
-     * A payment to oneself gets one row twice, changes both copies and puts both. With a map they would be one object, but
-     * here the second would undo the first. So that throws.
-     */
-    private void requireNoneOutdated(Contents put, Row row) {
-        if (row.outdated.isEmpty()) {
-            return;
+        if (row.earlier.wouldBeUndoneBy(put)) {
+            throw new ValueException(
+                    ValueException.Kind.UNSAVED_CHANGE,
+                    "two copies of one row of table " + row.table
+                            + " were changed and put, so the first change would be lost: use update");
         }
-        for (Container container : put.containers()) {
-            Container old = row.outdated.get(container.object());
-            if (old != null && old.hasChanged() && wasReturned(old)) {
-                throw new ValueException(
-                        ValueException.Kind.UNSAVED_CHANGE,
-                        "two copies of one row of table " + row.table
-                                + " were changed and put, so the first change would be lost: use update");
-            }
-        }
-    }
-
-    /** Goes on watching each copy, unless what is put was made from it, or has all of its changes. */
-    private void outdate(List<Contents> copies, Contents put, @Nullable Object updated, Row row, boolean isPutBack) {
-        Set<Object> saved = Contents.objectsOf(put.containers().stream());
-        List<Contents> used = copies.stream()
-                .filter(copy -> updated == null ? copy.hasAnyOf(saved) : copy.value() == updated)
-                .toList();
-        if (used.isEmpty()
-                && !isPutBack
-                && copies.stream()
-                        .noneMatch(copy -> copy.hasChanged() || Parts.areSame(copy.objects(), put.objects()))) {
-            // The row has a new value, and the old one is the program's to use up.
-            return;
-        }
-        List<Contents> sources = used.isEmpty() && !isPutBack && !repeatsReturnedCopy(put, row) ? row.got : used;
-        for (Contents copy : copies) {
-            boolean isSource = sources.size() == 1 && sources.getFirst() == copy;
-            if (!isSource && !(copy.hasChanged() && copy.areChangesIn(put.value()))) {
-                copy.containers().stream()
-                        .filter(container -> !saved.contains(container.object()))
-                        .forEach(container -> row.outdated.putIfAbsent(container.object(), container));
-            }
-        }
-    }
-
-    /** Whether it has the same collections as what was put last, which the program had from a table. */
-    private boolean repeatsReturnedCopy(Contents put, Row row) {
-        return Parts.areSame(put.objects(), row.put.objects())
-                && row.put.containers().stream().anyMatch(this::wasReturned);
+        row.earlier.replace(row.put, row.got, put, updated);
     }
 
     /**
      * Throws if a value was changed and its row was not. A program may go on using a collection that it has put, if it saves it
-     * again in another row or in a field. It may also empty one, unless a table returned it.
+     * again in another row or in a field. It may also empty one, unless a table returned it and a map's value would be emptied too.
      */
     void requireSaved(Supplier<Stream<@Nullable Object>> fields) {
-        Set<Object> saved = null;
         for (Map<byte[], Row> rows : tables.values()) {
             for (Row row : rows.values()) {
                 for (Contents copy : row.got) {
@@ -161,22 +120,32 @@ final class RowCopies {
                         throw unsaved(row, "get");
                     }
                 }
-                if (row.put.containers().isEmpty()) {
-                    // Once the row is removed, a change to an outdated copy would have been lost with a map too.
-                    continue;
+                if (isAnyLost(row.put.containers(), true, fields)) {
+                    throw unsaved(row, "put");
                 }
-                for (var containers : List.of(row.put.containers(), row.outdated.values())) {
-                    for (Container container : containers) {
-                        if (container.hasChanged() && (!container.isEmpty() || wasReturned(container))) {
-                            saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
-                            if (!saved.contains(container.object())) {
-                                throw unsaved(row, row.outdated.containsKey(container.object()) ? "get" : "put");
-                            }
-                        }
-                    }
+                // Once the row is removed, a change to an outdated copy would have been lost with a map too.
+                if (row.earlier != null
+                        && !row.put.containers().isEmpty()
+                        && (isAnyLost(row.earlier.outdated(), false, fields)
+                                || isAnyLost(row.earlier.standingForItems(), true, fields))) {
+                    throw unsaved(row, "get");
                 }
             }
         }
+    }
+
+    private boolean isAnyLost(
+            Collection<Container> containers, boolean emptyingCounts, Supplier<Stream<@Nullable Object>> fields) {
+        for (Container container : containers) {
+            if (container.hasChanged()
+                    && (!Contents.isEmpty(container.object()) || (emptyingCounts && wasReturned(container)))) {
+                saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
+                if (!saved.contains(container.object())) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private boolean wasReturned(Container container) {

@@ -113,7 +113,10 @@ public final class RowTable<K, V> implements Table<K, V> {
     @Override
     public V getOrDefault(K key, V fallback) {
         V value = get(key);
-        return value == null ? returned(fallback) : value;
+        if (value == null && slot().isMutable()) {
+            scope.copies().returned(fallback);
+        }
+        return value == null ? fallback : value;
     }
 
     @Override
@@ -125,7 +128,7 @@ public final class RowTable<K, V> implements Table<K, V> {
             return null;
         }
         put(key, changed, old, _ -> {});
-        return returned(changed);
+        return justPut(changed);
     }
 
     @Override
@@ -133,12 +136,12 @@ public final class RowTable<K, V> implements Table<K, V> {
         V old = get(key);
         V changed = change.apply(old == null ? initial : old);
         put(key, changed, old, _ -> {});
-        return returned(changed);
+        return justPut(changed);
     }
 
-    private V returned(V value) {
+    private V justPut(V value) {
         if (slot().isMutable()) {
-            scope.copies().returned(value);
+            scope.copies().returnedLastPut();
         }
         return value;
     }

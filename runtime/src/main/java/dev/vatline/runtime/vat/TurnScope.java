@@ -380,9 +380,20 @@ public final class TurnScope implements Scope {
         changedTables = with(changedTables, table);
     }
 
+    private void runUncharged(Runnable work) {
+        if (code == null) {
+            work.run();
+        } else {
+            var _ = code.readSaved(() -> {
+                work.run();
+                return work;
+            });
+        }
+    }
+
     RowCopies copies() {
         if (copies == null) {
-            copies = new RowCopies();
+            copies = new RowCopies(this::runUncharged);
         }
         return copies;
     }

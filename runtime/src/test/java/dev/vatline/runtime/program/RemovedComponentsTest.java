@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Turn;
-import dev.vatline.runtime.Topology;
-import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
 import dev.vatline.wire.Act;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class RemovedComponentsTest {
     private static final String CARD = ", Optional<String> card";
     private static final String FEE = ", Optional<Long> fee";
     private static final String PROGRAM = """
-            record Pay(String id %s) {} record Refund(String id %s) {}
+            record Pay(String id OF_PAY) {} record Refund(String id OF_REFUND) {}
             interface I extends Remote { void put(Pay pay); Promise<Pay> find(); void take(Pay pay); void go(String way); Promise<String> taken();
               void keep(Refund refund); Promise<Refund> refund(); }
             interface S { void take(Pay pay); void got(Promise<Pay> found); }
@@ -46,7 +46,8 @@ class RemovedComponentsTest {
 
     private final Bench kernel = new Bench(
             "app",
-            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
+            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
+                    ::run);
     private Schema history;
     private boolean sendsHistory = true;
     private final byte[] first = upgrade(CARD, "");
@@ -130,7 +131,9 @@ class RemovedComponentsTest {
     }
 
     private byte[] upgrade(String ofPay, String ofRefund) {
-        byte[] jar = Jars.compile(PROGRAM.formatted(ofPay, ofRefund).replace("NULLS", ofPay.isEmpty() ? "" : ", Optional.empty()"));
+        byte[] jar = Jars.compile(PROGRAM.replace("OF_PAY", ofPay)
+                .replace("OF_REFUND", ofRefund)
+                .replace("NULLS", ofPay.isEmpty() ? "" : ", Optional.empty()"));
         Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
         history = history == null ? schema : new Upgrade(history, schema).merged();
         if (sendsHistory) {
@@ -141,6 +144,14 @@ class RemovedComponentsTest {
     }
 
     private void install(byte[] jar) {
-        kernel.ask(Names.host(0), "install", "app", Jar.digest(jar), null, List.of(), List.of(jar), history.componentNames());
+        kernel.ask(
+                Names.host(0),
+                "install",
+                "app",
+                Jar.digest(jar),
+                null,
+                List.of(),
+                List.of(jar),
+                history.componentNames());
     }
 }

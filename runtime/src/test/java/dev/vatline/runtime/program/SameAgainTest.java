@@ -3,6 +3,7 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -90,15 +91,24 @@ class SameAgainTest {
     @Test
     @ExpectedToFail(value = "Deployed programs rely on getting plain copies", withExceptions = AssertionError.class)
     void aSetsDirectionIsKeptOrRefused() {
-        requireKeptOrRefused("Set<Long> s;", "s = new LinkedHashSet<>(Set.of(1L)).reversed();", "s.add(2L) + ' ' + s", "true [2, 1]");
+        requireKeptOrRefused(
+                "Set<Long> s;",
+                "s = new LinkedHashSet<>(Set.of(1L)).reversed();",
+                "s.add(2L) + ' ' + s",
+                "true [2, 1]");
     }
 
     private static void requireRowFollowsOrIsRefused(String second) {
-        requireKeptOrRefused("Table<Long, List<List<Long>>> t = table();", "var l = new ArrayList<Long>(); t.put(1L, List.of(l, " + second + "));", "t.update(1L, l -> { l.get(0).add(1L); return l; })", "[[1], [1]]");
+        requireKeptOrRefused(
+                "Table<Long, List<List<Long>>> t = table();",
+                "var l = new ArrayList<Long>(); t.put(1L, List.of(l, " + second + "));",
+                "t.update(1L, l -> { l.get(0).add(1L); return l; })",
+                "[[1], [1]]");
     }
 
     private static void requireKeptOrRefused(String fields, String statements, String expression, String expected) {
-        Versions app = new Versions(source(fields, "case 'save' -> { %s return Promise.of(''); }".formatted(statements), expression));
+        Versions app = new Versions(
+                source(fields, "case 'save' -> { %s return Promise.of(''); }".formatted(statements), expression));
 
         if (!app.run("save").startsWith("failed: UnsupportedType")) {
             assertThat(app.run("")).isEqualTo(expected);

@@ -18,8 +18,10 @@ class UnsavedChangesTest {
             record Bill(String id, boolean paid) { public boolean equals(Object o) { return o instanceof Bill b && b.id.equals(id); }
               public int hashCode() { return id.hashCode(); } }
             record Acct(long cents, List<Long> holds) { Acct { holds = new ArrayList<>(holds); } }
+            record Due(List<Long> holds, Deque<Long> due) {} Table<Long, Due> dues = table(); Table<Long, List<Long>> lists = table();
             Table<Long, List<Bill>> bills = table(); Table<Long, Acct> t = table(); Table<Long, Deque<Long>> queues = table();
             A() { bills.put(1L, List.of(new Bill("b", false))); t.put(1L, new Acct(100, List.of(1L)));
+              dues.put(1L, new Due(List.of(1L), new ArrayDeque<>(List.of(5L, 6L))));
               queues.put(1L, new ArrayDeque<>(List.of(5L))); }""";
 
     private static String run(String statements) {
@@ -37,6 +39,9 @@ class UnsavedChangesTest {
                 "Acct a = t.update(1L, old -> old); t.get(1L).holds().add(30L); t.put(1L, new Acct(70, a.holds()));",
                 "Acct a = t.get(1L), b = t.update(1L, old -> old); t.put(1L, new Acct(0, b.holds())); t.put(1L, a); b.holds().add(2L);",
                 "queues.update(1L, q -> q).clear();",
+                "var q = queues.get(1L); queues.update(1L, same -> same); queues.update(1L, same -> same); q.clear();",
+                "var d = dues.get(1L); dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.holds().clear();",
+                "for (var q : List.of(queues.get(1L), queues.get(1L))) { q.add(2L); queues.put(1L, new ArrayDeque<>(q)); }",
                 "queues.update(2L, new ArrayDeque<>(), q -> { q.add(7L); return q; }).clear();",
                 "var q = queues.getOrDefault(2L, new ArrayDeque<>()); q.add(7L); queues.put(2L, q); q.clear();",
                 "var q = queues.get(1L); queues.put(1L, q); q.clear();"
@@ -55,6 +60,59 @@ class UnsavedChangesTest {
             """)
     void aTurnThatLosesNoneRuns(String statements, String holds) {
         assertThat(run(statements)).isEqualTo(holds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "var q = queues.get(1L); queues.update(1L, old -> new ArrayDeque<>()); q.poll();",
+                "var q = queues.get(1L); queues.update(1L, old -> { old.clear(); return old; }); q.poll();",
+                "var q = queues.get(1L); queues.update(1L, old -> old); q.poll(); queues.put(1L, new ArrayDeque<>(List.of(9L)));",
+                "var q = queues.get(1L); queues.update(1L, ArrayDeque::new); q.add(9L);",
+                "var d = dues.get(1L); dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.due().clear();",
+                "var d = dues.update(1L, a -> a); dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.due().poll();",
+                "var rest = new ArrayDeque<>(List.of(queues.get(1L).poll())); queues.update(1L, old -> rest);",
+                "queues.update(1L, q -> q); queues.put(1L, new ArrayDeque<>(List.of(queues.get(1L).poll())));"
+            })
+    void aCollectionThatTheRowNoLongerHasMayBeUsedUp(String statements) {
+        assertThat(run(statements)).isEqualTo("[1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lists.put(1L, List.of())", "lists.update(1L, old -> List.of())", "lists.put(1L, none)"})
+    void oneEmptyListMayBePutAgainAndAgain(String reset) {
+        String flush = "lists.update(1L, new ArrayList<>(), l -> { l.add(2L); l.add(1L); return l; });"
+                + " var batch = lists.get(1L); " + reset + "; Collections.sort(batch);";
+
+        assertThat(run("var none = new ArrayList<Long>(); for (int i = 0; i < 3; i++) { " + flush + " }"))
+                .isEqualTo("[1]");
+    }
+
+    @Test
+    void aLargeBatchOfUpdatesOfOneRowFitsInATurn() {
+        long count = 10_000 * Meter.MAX_ALLOCATED_BYTES / (64 << 20);
+        String net = "case '' -> { for (int i = 0; i < " + count + "; i++) { String bank = 'b' + i % 20;"
+                + " days.update(1L, new HashMap<>(), net -> { net.merge(bank, 1000L, Long::sum); return net; }); } }";
+        Versions app =
+                new Versions(source("Table<Long, Map<String, Long>> days = table();", net, "days.get(1L).size()"));
+
+        assertThat(app.run("")).isEqualTo("20");
+    }
+
+    @Test
+    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
+    void aChangeToASecondCopyFailsTheTurnIfWhatIsPutIsLikeNeither() {
+        assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A constructor that copies hides which copy was used",
+            withExceptions = AssertionError.class)
+    void aRecordThatIsComputedFromAChangedSecondCopyIsSaved() {
+        assertThat(run("t.get(1L); var l = t.get(1L).holds(); l.add(2L); t.put(1L, new Acct(0, l.subList(1, 2)));"))
+                .isEqualTo("[2]");
     }
 
     @Test

@@ -23,6 +23,7 @@ class OutdatedCopiesTest {
         READ,
         CHANGE,
         EMPTY,
+        EMPTY_AFTER_REPLACING,
         CHANGE_AND_PUT_ELSEWHERE,
         CHANGE_AND_REMOVE
     }
@@ -49,6 +50,10 @@ class OutdatedCopiesTest {
                 case READ -> {}
                 case CHANGE -> other.add("fee");
                 case EMPTY -> other.clear();
+                case EMPTY_AFTER_REPLACING -> {
+                    lines.update("ann", _ -> new ArrayList<>(List.of("carried over")));
+                    other.clear();
+                }
                 case CHANGE_AND_PUT_ELSEWHERE -> {
                     other.add("fee");
                     lines.put("bob", other);
@@ -76,6 +81,7 @@ class OutdatedCopiesTest {
     @CsvSource(delimiter = '|', textBlock = """
             READ                     | [opened, credit] null
             CHANGE_AND_PUT_ELSEWHERE | [opened, credit] [opened, fee]
+            EMPTY_AFTER_REPLACING    | [carried over] null
             CHANGE_AND_REMOVE        | null null
             """)
     void aUseThatLosesNothingDoesNot(Use use, String rows) {
