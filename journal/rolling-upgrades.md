@@ -37,6 +37,7 @@ The hellos, the refusals, the fetching of the map and its first two fields never
 ## How it is checked
 
 The patch is applied to a copy of its files, which are compiled into copies of the jars. That takes seconds, so `RollingUpgradeIT` does it in every run of the tests. The audit's `rolling` uses the same build under load.
+A made-up release changes only what its patch does, so the audit's `last-release` also does the whole procedure from the real one, with that release's clients. It needs that release unpacked, and so is not in the tests. Run it before every release.
 The random runs have one build in one JVM, and so meet no mixed cluster.
 
 `FormatsTest` keeps a mark for each class that writes bytes, and for each family of types that is encoded by reflection. Samples of bytes would prove more, but only of the forms that someone thought to sample.

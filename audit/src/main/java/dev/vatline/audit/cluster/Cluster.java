@@ -27,10 +27,10 @@ public final class Cluster {
     private volatile List<Integer> kernels = List.of();
     private boolean isStopped;
 
-    public Cluster(Path checkout, Path folder) {
+    public Cluster(Path checkout, Path founder, Path folder) {
         this.checkout = checkout;
         this.folder = folder;
-        launcher = new Launcher(checkout.resolve("vatline"), folder);
+        launcher = new Launcher(founder.resolve("vatline"), folder);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(false)));
     }
 
@@ -45,7 +45,7 @@ public final class Cluster {
 
     /** Founds another cluster from a backup, in a folder beside it. */
     public Cluster restore(Path backup) {
-        Cluster restored = new Cluster(checkout, Path.of(backup + "-restored"));
+        Cluster restored = new Cluster(checkout, checkout, Path.of(backup + "-restored"));
         restored.launcher.run("restore", backup);
         restored.up("");
         restored.awaitWhole();
@@ -62,6 +62,14 @@ public final class Cluster {
         build.command().addAll(List.of(options));
         build.environment().put("JAVA_HOME", System.getProperty("java.home"));
         Launcher.succeed(build.redirectErrorStream(true));
+        return releaseIn(home);
+    }
+
+    public Launcher thisRelease() {
+        return releaseIn(checkout);
+    }
+
+    public Launcher releaseIn(Path home) {
         return launcher.at(home.resolve("vatline"));
     }
 

@@ -17,9 +17,9 @@ public final class Launcher {
     /** What a command printed, and how it ended. */
     public record Reply(int exitCode, String output) {}
 
-    private final Path script;
     private final ChangeRecord changes;
     private final Map<String, String> environment;
+    private volatile Path script;
 
     Launcher(Path script, Path state) {
         this(script, new ChangeRecord(), new ConcurrentHashMap<>());
@@ -35,6 +35,16 @@ public final class Launcher {
     /** Another release's launcher, for the same cluster. */
     Launcher at(Path other) {
         return new Launcher(other, changes, environment);
+    }
+
+    /** Gives later commands to another release's launcher. */
+    public void switchTo(Launcher release) {
+        script = release.script;
+    }
+
+    /** Throws unless this release could take over a node's configuration and data. The first time, it also records its cache. */
+    public void check(Node node) {
+        run("node", "--check", node.configuration());
     }
 
     /** Runs a node as an operator would, and records its process where {@code vatline cluster} finds it. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Plays the settings one after another, and reports on every claim. */
 public final class Audit {
+    private static final String LAST_RELEASE = System.getProperty("lastRelease", "");
     private static final List<Setting> SETTINGS = List.of(
             new OneRegion(),
             new Regions(),
@@ -27,6 +28,7 @@ public final class Audit {
             new ForgottenPasts(),
             new FewerKernels(),
             new Rolling(),
+            new LastRelease(Path.of(LAST_RELEASE)),
             new Rotation(),
             new Backups(),
             new Services(),
@@ -42,6 +44,10 @@ public final class Audit {
         List<String> known = SETTINGS.stream().map(Setting::name).toList();
         if (!arguments[1].matches("\\d{1,18}") || !known.containsAll(wanted)) {
             System.err.println("Usage: vatline audit [SEED [SETTING...]]. The settings are " + known + ".");
+            System.exit(2);
+        }
+        if (wanted.contains(LastRelease.NAME) && LAST_RELEASE.isEmpty()) {
+            System.err.println("Usage: vatline audit SEED last-release FOLDER, where FOLDER has that release's vatline and lib.");
             System.exit(2);
         }
         Path checkout = Path.of(arguments[0]);

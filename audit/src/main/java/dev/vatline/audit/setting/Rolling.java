@@ -35,7 +35,7 @@ final class Rolling implements Setting {
 
         drill.restart("stop", nodes.get(0), next);
         drill.restart("stop", nodes.get(1), next);
-        drill.expectNoRaise(old, "run a release without version 6: " + nodes.get(2));
+        drill.expectNoRaise(old, 6, "run a release without version 6: " + nodes.get(2));
         drill.restart("destroy", nodes.get(2), old);
 
         drill.restart("kill", nodes.get(1), old);
@@ -47,7 +47,7 @@ final class Rolling implements Setting {
         drill.restart("kill", nodes.get(0), next);
         drill.restart("stop", nodes.get(1), next);
         stage.cluster.control("kill " + nodes.get(2));
-        drill.expectNoRaise(next, "do not answer");
+        drill.expectNoRaise(next, 6, "do not answer");
         drill.start(nodes.get(2), next);
         drill.expectNewForms(false);
 

@@ -37,7 +37,7 @@ final class Run {
     Run(Setting setting, Path checkout, Path folder, long seed) {
         this.setting = setting;
         this.checkout = checkout;
-        cluster = new Cluster(checkout, folder.resolve(setting.name()));
+        cluster = new Cluster(checkout, setting.founder(checkout), folder.resolve(setting.name()));
         random = new Random(seed ^ setting.name().hashCode());
     }
 

@@ -21,6 +21,10 @@ final class Services implements Setting {
 
     private final List<OutsideProcess> outside = new ArrayList<>();
 
+    static List<Trial> callers(int count) {
+        return Collections.nCopies(count, new ServiceTrial(NAMES));
+    }
+
     @Override
     public String name() {
         return "services";
@@ -33,7 +37,7 @@ final class Services implements Setting {
 
     @Override
     public List<Trial> trials() {
-        List<Trial> trials = new ArrayList<>(Collections.nCopies(32, new ServiceTrial(NAMES)));
+        List<Trial> trials = new ArrayList<>(callers(32));
         trials.addAll(List.of(OrderTrial::run, VatTrials::money));
         return trials;
     }
@@ -52,10 +56,14 @@ final class Services implements Setting {
                 .forEach(outside::add);
     }
 
+    Fault endpointsDeath() {
+        return outside.get(0).death("the endpoint");
+    }
+
     @Override
     public void play(Stage stage, Faults faults, Random random) {
         Cluster cluster = stage.cluster;
-        Fault endpoint = outside.get(0).death("the endpoint");
+        Fault endpoint = endpointsDeath();
         Fault first = outside.get(1).death("the first worker");
         Fault second = outside.get(2).death("the second worker");
         faults.inflict(List.of(first, endpoint));

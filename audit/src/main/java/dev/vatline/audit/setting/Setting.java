@@ -11,6 +11,7 @@ import dev.vatline.audit.trial.Trial;
 import dev.vatline.audit.trial.UpgradeTrial;
 import dev.vatline.audit.trial.VatTrials;
 import dev.vatline.audit.trial.WebTrials;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,11 @@ interface Setting {
 
     /** The options of {@code cluster up}. */
     String shape();
+
+    /** The folder whose {@code vatline} founds the cluster. */
+    default Path founder(Path checkout) {
+        return checkout;
+    }
 
     default boolean runsUnasked() {
         return true;

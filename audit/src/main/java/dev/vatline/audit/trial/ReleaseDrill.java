@@ -23,12 +23,12 @@ public record ReleaseDrill(Stage stage, Faults faults) {
         Waiting.sleep(3000);
     }
 
-    public void expectNoRaise(Launcher command, String reason) {
-        Launcher.Reply reply = command.ask("cluster-version", "--raise-to", 6);
+    public void expectNoRaise(Launcher command, int version, String reason) {
+        Launcher.Reply reply = command.ask("cluster-version", "--raise-to", version);
         stage.expect(
                 Claim.RELEASE_GUARDS,
                 "the exit code, the reason and the version after " + reply,
-                List.of(1, true, 5),
+                List.of(1, true, version - 1),
                 List.of(
                         reply.exitCode(),
                         reply.output().contains(reason),
