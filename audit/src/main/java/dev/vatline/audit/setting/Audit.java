@@ -47,7 +47,8 @@ public final class Audit {
             System.exit(2);
         }
         if (wanted.contains(LastRelease.NAME) && LAST_RELEASE.isEmpty()) {
-            System.err.println("Usage: vatline audit SEED last-release FOLDER, where FOLDER has that release's vatline and lib.");
+            System.err.println(
+                    "Usage: vatline audit SEED last-release FOLDER, where FOLDER has that release's vatline and lib.");
             System.exit(2);
         }
         Path checkout = Path.of(arguments[0]);

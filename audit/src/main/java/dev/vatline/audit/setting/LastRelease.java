@@ -74,9 +74,19 @@ final class LastRelease implements Setting {
             drill.restart("kill", nodes.get(1), next);
             drill.expectNoRaise(next, raised, "run a release without version " + raised + ": " + nodes.get(2));
             drill.restart("destroy", nodes.get(2), old);
+        });
+
+        faults.say("kill every node of the mixed cluster, and then change its map");
+        stage.cluster.control("kill eu");
+        nodes.subList(0, 2).forEach(name -> next.start(stage.cluster.node(name)));
+        drill.start(nodes.get(2), old);
+        stage.cluster.createToken("mixed", "mixed", "mixed");
+
+        Changes.whileChanging(stage, () -> {
             drill.restart("kill", nodes.get(0), old);
             drill.restart("stop", nodes.get(1), old);
             commands.switchTo(old);
+            commands.run("token", "revoke", "mixed");
             restartAll(drill, next);
         });
 

@@ -143,17 +143,21 @@ final class SavedCluster implements AutoCloseable {
 
     /** Three nodes, each with a folder in {@code data} and a replica of all three kernels. */
     static SavedCluster replicated(Path data, Instant now) {
-        return replicated(data, now, true);
+        return replicated(data, now, null, true);
     }
 
     static SavedCluster replicatedWithoutClassPath(Path data, Instant now) {
-        return replicated(data, now, false);
+        return replicated(data, now, null, false);
     }
 
-    private static SavedCluster replicated(Path data, Instant now, boolean hasClassPath) {
+    static SavedCluster restored(Path data, Instant now, Restore backup) {
+        return replicated(data, now, backup, false);
+    }
+
+    private static SavedCluster replicated(Path data, Instant now, Restore backup, boolean hasClassPath) {
         List<String> names = List.of("east-0", "east-1", "east-2");
         List<Path> folders = names.stream().map(data::resolve).toList();
-        return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now, hasClassPath);
+        return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now, backup, hasClassPath);
     }
 
     /** Has this package take over the class path's vats, as their operator must after an upgrade. */

@@ -36,6 +36,8 @@ class SavedFoldersTest {
         "format-3-merged-backup, e7474fb9e085a1e97a3f1ddc439a45e91d91e675eeaa053b36882fdb222a8c21",
         "format-3-merging, b6205bab73d5a328ae21e584edcc4c690b8a9ae1c69ed3dadee43b07d75f1d32",
         "format-3-class-path, c037cdb0e31a651e3dda9d37b78b2b0ab03378ad07adc9262cace7d99016e49c",
+        "format-4-backup, 8de5bffdf7221da49986ffe0a77b3ba15c32aa10941a4279282fda3d91b78e02",
+        "format-4-services, 68cfd35b0851e8a547b74680bd921e53d2723e1b22aae87fca247ce59626ce35",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {
