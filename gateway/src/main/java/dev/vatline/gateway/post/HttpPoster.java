@@ -61,7 +61,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param credentials the folder of the files that endpoints name
  */
-record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credentials, Scope scope, String origin)
+record HttpPoster(CloseableHttpClient http, ReplyMemory.Share replies, Path credentials, Scope scope, String origin)
         implements Relay.Poster {
     /** About what an attempt takes of the heap: its thread, its connection's buffers, and the start of its reply. */
     static final int ATTEMPT_BYTES = 64 << 10;
@@ -71,6 +71,9 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
     /** A reply of this size never waits behind larger ones. */
     private static final int SMALL_REPLY_BYTES = 8 << 10;
 
+    /** The library keeps the headers that follow a chunked body, and each can be as long as a whole head. */
+    private static final int MOST_TRAILERS = 16;
+
     private static final int REFUSED = 422;
 
     /** While it is being parsed, a reply can take 25 times its size. */
@@ -79,14 +82,15 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
     /** It tries each of a name's addresses, and repeats nothing by itself. Once it has connected, only an interrupt ends its waits. */
     static CloseableHttpClient newClient(DnsResolver names) {
         var heads = Http1Config.custom()
-                .setMaxLineLength(16 << 10)
-                .setMaxHeaderCount(200)
+                .setMaxLineLength(ReplyHead.MOST_BYTES)
+                .setMaxHeaderCount(MOST_TRAILERS)
                 .build();
         var connections = PoolingHttpClientConnectionManagerBuilder.create()
                 .useSystemProperties()
                 .setDnsResolver(names)
                 .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
                         .http1Config(heads)
+                        .responseParserFactory(_ -> ReplyHead::parse)
                         .build())
                 .setMaxConnTotal(Integer.MAX_VALUE)
                 .setMaxConnPerRoute(Integer.MAX_VALUE)
@@ -136,7 +140,7 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory replies, Path credential
     @Override
     public Worker.Attempt post(
             ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done) {
-        ReplyMemory.Part room = replies.new Part();
+        ReplyMemory.Part room = replies.newPart();
         return new Post(Thread.startVirtualThread(() -> attempt(endpoint, id, message, room, done)), room);
     }
 

@@ -35,8 +35,7 @@ public final class PostWorkers implements ServicePosts.Workers {
     private ServicePosts.@Nullable Site site;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final CallMemory calls = new CallMemory(heapBytes / 4, HttpPoster.ATTEMPT_BYTES, COPIES_OF_A_CALL);
-    private final ReplyMemory replies =
-            new ReplyMemory(Math.clamp(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES, 1 << 30));
+    private final ReplyMemory replies = new ReplyMemory(Math.max(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES));
     private @Nullable CloseableHttpClient http;
     private boolean isFinishing;
 
@@ -88,7 +87,7 @@ public final class PostWorkers implements ServicePosts.Workers {
                 .datingBy(node.clusterMillis());
         Worker worker = relay.serve(
                 key.service,
-                new HttpPoster(http, replies, node.credentials(), relay.scope(), "service " + key.service),
+                new HttpPoster(http, replies.new Share(), node.credentials(), relay.scope(), "service " + key.service),
                 calls);
         var _ = worker.ended().whenComplete((_, _) -> {
             forget(key, relay);

@@ -1,27 +1,67 @@
 package dev.vatline.gateway.post;
 
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
-/** One node's room for the replies that it is reading, or whose services have yet to save them. Those without room stay in their sockets. */
+/**
+ * One node's room for the replies that it is reading, or whose services have yet to save them. Those without room stay in their sockets.
+ * Half is kept for services that hold none, so one whose replies stall does not stop the others.
+ */
 final class ReplyMemory {
-    private final Semaphore bytes;
+    private final long halfBytes;
+    private long freeBytes;
 
-    ReplyMemory(int totalBytes) {
-        bytes = new Semaphore(totalBytes, true);
+    ReplyMemory(long halfBytes) {
+        this.halfBytes = halfBytes;
+        freeBytes = 2 * halfBytes;
+    }
+
+    /** One service's replies. */
+    final class Share {
+        private final Lock line = new ReentrantLock(true);
+        private long heldBytes;
+
+        Part newPart() {
+            return new Part(this);
+        }
+    }
+
+    private synchronized void acquire(Share share, int bytes) throws InterruptedException {
+        while (freeBytes - bytes < (share.heldBytes == 0 ? 0 : halfBytes)) {
+            wait();
+        }
+        share.heldBytes += bytes;
+        freeBytes -= bytes;
+    }
+
+    private synchronized void release(Share share, int bytes) {
+        share.heldBytes -= bytes;
+        freeBytes += bytes;
+        notifyAll();
     }
 
     /** One reply's part. */
     final class Part {
+        private final Share share;
         private int heldBytes;
         private boolean isOver;
         private boolean isWaiting;
         private long waitedNanos;
 
+        private Part(Share share) {
+            this.share = share;
+        }
+
         /** Waits for room, once. */
         void take(int wanted) throws InterruptedException {
             noteWaiting(true);
             try {
-                bytes.acquire(wanted);
+                share.line.lockInterruptibly();
+                try {
+                    acquire(share, wanted);
+                } finally {
+                    share.line.unlock();
+                }
             } finally {
                 noteWaiting(false);
             }
@@ -32,9 +72,10 @@ final class ReplyMemory {
         }
 
         synchronized void shrinkTo(int mostBytes) {
-            int surplus = Math.max(0, heldBytes - mostBytes);
-            heldBytes -= surplus;
-            bytes.release(surplus);
+            if (heldBytes > mostBytes) {
+                release(share, heldBytes - mostBytes);
+                heldBytes = mostBytes;
+            }
         }
 
         synchronized void end() {

@@ -30,9 +30,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Posts to a socket of the test's own, which replies with exactly the bytes that it is told to. */
 class HttpPosterTest {
@@ -45,12 +47,9 @@ class HttpPosterTest {
     private final AtomicInteger connections = new AtomicInteger();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
-    private final HttpPoster poster = new HttpPoster(
-            HttpPoster.newClient(names),
-            new ReplyMemory(HttpPoster.MOST_REPLY_BYTES),
-            Path.of(""),
-            NO_REFERENCES,
-            "bank");
+    private final CloseableHttpClient http = HttpPoster.newClient(names);
+    private final ReplyMemory replies = new ReplyMemory(HttpPoster.MOST_REPLY_BYTES);
+    private final HttpPoster poster = newService();
     private ServerSocket server;
     private volatile String reply = reply(200, "1");
 
@@ -69,7 +68,7 @@ class HttpPosterTest {
 
     @AfterEach
     void close() throws IOException {
-        poster.http().close();
+        http.close();
         server.close();
         threads.shutdownNow();
     }
@@ -111,6 +110,46 @@ class HttpPosterTest {
     }
 
     @Test
+    void aServiceWhoseRepliesStallLeavesRoomForAnother() throws InterruptedException {
+        ReplyMemory.Share stalled = replies.new Share();
+        assertThat(List.of(getsRoom(stalled), getsRoom(stalled), getsRoom(stalled)))
+                .containsExactly(true, false, false);
+        assertThat(getsRoom(replies.new Share())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each keeps a MiB until its timeout", withExceptions = AssertionError.class)
+    void manyServicesWhoseRepliesStallLeaveRoomForAnother() throws InterruptedException {
+        getsRoom(replies.new Share());
+        getsRoom(replies.new Share());
+        assertThat(getsRoom(replies.new Share())).isTrue();
+    }
+
+    @Test
+    void anOddOrLargeHeadStillAnswers() {
+        String plain = "Content-Length: 1\r\n\r\n7";
+        for (String rest : List.of(
+                "Content-Length: 1\r\n" + plain,
+                "Transfer-Encoding: chunked\r\ntransfer-encoding: Chunked\r\n\r\n1\r\n7\r\n0\r\n\r\n",
+                "Transfer-Encoding: identity\r\n" + plain,
+                "Policy: " + "x".repeat(300_000) + "\r\n" + plain,
+                "Set-Cookie: a=b\r\n".repeat(2_000) + plain,
+                "debug\r\n" + plain)) {
+            reply = "HTTP/1.1 200 OK\r\n" + rest;
+            assertThat(post().ending.join()).as("%.40s", rest).isEqualTo("final value");
+        }
+        assertThat(connections).hasValue(1);
+    }
+
+    @Test
+    void aHeadThatIsTooLargeOrHasTwoLengthsIsNoReply() {
+        for (String headers : List.of("a: b\r\n".repeat(ReplyHead.MOST_BYTES / 4), "Content-Length: 1\r\n")) {
+            reply = "HTTP/1.1 200 OK\r\n" + headers + "Content-Length: 2\r\n\r\n77";
+            assertThat(post().ending.join()).isEqualTo("UNKNOWN NoReply");
+        }
+    }
+
+    @Test
     void aRefusalNeedsNoJson() {
         reply = reply(422, "no such account");
         assertThat(post().ending.join()).isEqualTo("final THREW Refusal");
@@ -136,6 +175,24 @@ class HttpPosterTest {
         assertThat(post().ending.join()).isEqualTo("UNKNOWN NoReply");
         assertThat(bodies).hasSize(2);
         assertThat(connections).hasValue(1);
+    }
+
+    private HttpPoster newService() {
+        return new HttpPoster(http, replies.new Share(), Path.of(""), NO_REFERENCES, "bank");
+    }
+
+    /** Whether a reply of unknown length, which then stalls, gets its room at once. */
+    private boolean getsRoom(ReplyMemory.Share service) throws InterruptedException {
+        var reader = new CompletableFuture<Thread>();
+        var taken = threads.submit(() -> {
+            reader.complete(Thread.currentThread());
+            service.newPart().take(HttpPoster.MOST_REPLY_BYTES);
+            return null;
+        });
+        while (!taken.isDone() && reader.join().getState() != Thread.State.WAITING) {
+            Thread.sleep(1);
+        }
+        return taken.isDone();
     }
 
     private Posted post(Object... arguments) {
