@@ -81,7 +81,9 @@ public abstract class Durable<S> {
 
     /**
      * A promise that resolves when little is under way on a reference's connection. A producer that waits for it between
-     * batches is never slowed or cut.
+     * batches, each under half of the soft limit, is never slowed or cut for what it has under way. It still goes no faster
+     * than its receiver, and shares the cap between two kernels. See docs/overload.md, and docs/known-issues.md for many
+     * producers in one vat.
      */
     protected static Promise<Void> room(Remote reference) {
         return CurrentTurn.get().room(reference);
@@ -110,7 +112,8 @@ public abstract class Durable<S> {
 
     /**
      * A positive number that this cluster has never given out before. It is not secret. Another cluster may give the same, even
-     * one restored from the same backup, so use {@link #globalId} for an id that leaves the cluster.
+     * one restored from the same backup, so use {@link #globalId} for an id that leaves the cluster. See
+     * docs/known-issues.md for a kernel whose folders are all put back to earlier copies.
      */
     protected static long uniqueId() {
         return CurrentTurn.get().uniqueId();

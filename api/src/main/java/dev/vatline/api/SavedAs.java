@@ -8,8 +8,9 @@ import java.lang.annotation.Target;
 
 /**
  * The name under which a class, field, table, record component, enum constant or method is saved and sent. To rename
- * one in an upgrade, give its first name here. Old and new versions then read each other's state and messages. On the class
- * path, a field or a table that gives its own name is known to be new, and not a removed one that was renamed.
+ * one in an upgrade, give its first name here. Old and new versions then read each other's state and messages.
+ *
+ * <p>In a program that adopts an early release's vats, a table that gives its own name is known not to have been renamed.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -171,7 +171,8 @@ public final class Client implements Directory, AutoCloseable {
 
     /**
      * Resolves when this client has less than half of the cluster's soft limit under way, that is, sent and not yet
-     * delivered. A producer that waits for it now and then is never slowed or cut.
+     * delivered. A producer that waits for it between batches, each under the other half, is never slowed or cut for what
+     * it has under way. It still goes no faster than its receiver, and shares the cap between two kernels.
      */
     public Promise<Void> room(Remote reference) {
         return offers.room(reference);

@@ -62,7 +62,8 @@ public record ClientOptions(
 
     /**
      * Uses a lasting session, which keeps its published objects, their unanswered calls and its idempotency keys when
-     * the process ends. A process that connects with the same name takes the session over.
+     * the process ends. A process that connects with the same name takes the session over. The cluster refuses a name of
+     * over 200 characters, or with a {@code *} or a control character.
      */
     public ClientOptions named(@Nullable String name) {
         return new ClientOptions(addresses, authority, token, region, name, kernel, conditions, unsavedBytes, patience);

@@ -17,8 +17,8 @@ import picocli.CommandLine.Option;
             "Found a new, empty cluster on nodes that have started.",
             "",
             "Every founder must answer, and have no data. It changes nothing in a cluster that is running, and refuses"
-                    + " one that has run before. But nodes whose volumes are all unmounted look new, so never have it run at"
-                    + " each start."
+                    + " one whose nodes have data from an earlier run. But nodes whose volumes are all unmounted look new, and it"
+                    + " founds an empty cluster on them. So never have it run at each start."
         })
 public final class InitCommand implements Callable<Integer> {
     @Option(

@@ -28,8 +28,11 @@ import picocli.CommandLine.Parameters;
                     + " both of its peers. If you can bring the missing node back, even with an empty disk, do that."
                     + " Otherwise make sure that it is stopped: the replicas that answer go on without it.",
             "",
-            "The risk: if the waiting replica's disk really is old or empty, then whatever only it and the missing"
-                    + " node had saved is lost. If its disk is intact, nothing is."
+            "A kernel whose only replica restarts, or most of whose replicas do, also waits for the map. Override"
+                    + " that only if you know that its folders are the latest.",
+            "",
+            "The risk: whatever only the missing nodes and an old or empty disk had saved is lost. If one replica"
+                    + " is missing and both other disks are intact, nothing is."
         })
 public final class OverrideCommand implements Callable<Integer> {
     private static final Duration RESUMING = Duration.ofSeconds(20);
