@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Just as a client is shown a result, its kernel's leader is lost with all that it has yet to commit. So is the result's sender. */
 class LostPreviewTest {
@@ -186,6 +187,20 @@ class LostPreviewTest {
                         .mapToObj(i -> "entry-" + i)
                         .toList());
         assertThat(client.await(client.await(survivor.kept()).write("after"))).endsWith("last", "after");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the client was shown the reference before its own kernel had saved it",
+            withExceptions = AssertionError.class)
+    void aReferenceToASurvivorThatWasShownStillWorks() {
+        client.await(lost.keep(survivor));
+        world.settle();
+        Book shown = client.await(lost.kept());
+
+        loseTheLeaderAndTheSender();
+
+        assertThat(site.failureOf(shown.write("kept"))).isEmpty();
     }
 
     static IntStream seeds() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
+import dev.vatline.log.Storage;
 import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.Loop;
@@ -14,6 +15,7 @@ import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** One simulated machine, with a replica that writes to the ledger when it leads. */
 final class Machine implements Replica.Listener {
@@ -27,6 +29,11 @@ final class Machine implements Replica.Listener {
 
     /** Its own copy of the map, if there are {@link Keepers}. Otherwise it has the latest. */
     Keepers.Seat seat;
+
+    /** What its next process is given in place of its own loop and storage. */
+    UnaryOperator<Loop> wrapLoop = UnaryOperator.identity();
+
+    UnaryOperator<Storage> wrapStorage = UnaryOperator.identity();
 
     private final Group group;
     private Loop loop;
@@ -71,10 +78,15 @@ final class Machine implements Replica.Listener {
     void start() {
         leadership = null;
         process = new SimulatedProcess(group.timeline, 0).using(disk);
-        loop = process.newLoop();
+        loop = wrapLoop.apply(process.newLoop());
         Replica.Identity identity = new Replica.Identity(7, id, group.founders, group.random.nextLong());
         replica = Replica.open(
-                identity, loop, disk.storage(), (to, packet) -> group.send(id, to, packet), this, group.tuning);
+                identity,
+                loop,
+                wrapStorage.apply(disk.storage()),
+                (to, packet) -> group.send(id, to, packet),
+                this,
+                group.tuning);
         readMap();
     }
 

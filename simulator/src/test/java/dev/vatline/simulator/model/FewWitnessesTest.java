@@ -1,0 +1,110 @@
+package dev.vatline.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Too few right clocks are asked, or are in reach, to confirm a node's time. */
+class FewWitnessesTest {
+    private static final Duration TWO_DAYS = Duration.ofDays(2);
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    private World world;
+    private Client client;
+    private Desk desk;
+
+    @Test
+    @ExpectedToFail(
+            value = "a lone node cannot tell a fast clock from a long outage",
+            withExceptions = AssertionError.class)
+    void theOnlyNodeFiresNoTimerEarlyIfItStartsByAFastClock() {
+        start(World.plan().regions("east").nodesPerRegion(1));
+        desk.remind("an hour", Duration.ofHours(1));
+        world.settle();
+        SimulatedNode only = world.node("east-0");
+        only.crash();
+
+        only.setClockError(TWO_DAYS);
+        only.restart();
+        world.run(MINUTE);
+        world.heal();
+
+        assertThat(client.await(desk.notes())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "in a region of over nine, eight others confirm a node's time",
+            withExceptions = AssertionError.class)
+    void nineSleepersOfALargerRegionSeeTheTrueTime() {
+        start(World.plan().nodesPerRegion(10));
+
+        world.suspend(world.nodesIn("east").subList(0, 9), TWO_DAYS);
+        Instant woke = world.now();
+
+        assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void aRegionOfThreeThatIsCutOffTellsTheTime() {
+        start(World.plan());
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
+    @Test
+    @ExpectedToFail(value = "two nodes cannot rule out that they slept together", withExceptions = AssertionError.class)
+    void soDoesItWithOneNodeDown() {
+        start(World.plan());
+        world.node("east-2").crash();
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a region of under three always asks the others", withExceptions = AssertionError.class)
+    void soDoesARegionOfTwo() {
+        start(World.plan().nodesPerRegion(2));
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a region of under three always asks the others", withExceptions = AssertionError.class)
+    void soDoesARegionOfOne() {
+        start(World.plan().nodesPerRegion(1));
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
+    private void assertTellsTheTimeWhileCutOff() {
+        var _ = world.isolate("east");
+        world.run(Duration.ofSeconds(5));
+
+        client.await(desk.notes());
+        Promise<Instant> time = desk.time();
+
+        assertThat(world.runUntil(time::isSettled, MINUTE))
+                .as("now() has answered")
+                .isTrue();
+    }
+
+    private void start(Plan plan) {
+        world = plan.replicas(1).start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        world.run(Duration.ofSeconds(16));
+        client.await(desk.time());
+    }
+}
