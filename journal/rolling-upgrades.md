@@ -31,6 +31,7 @@ The made-up next release, `audit/next-release/version-6.patch`, does each of the
 3. An `Optional` at the end of a message that `Records` encodes needs no version, if an older reader may ignore it.
 4. For a table's rows, add `Migration.rewriting` to `Migrations.whileServing`. If moving vats carry them, also rewrite them as they arrive.
 5. The release that drops the old reader puts a migration with a copy of it in the same place of `Migrations.ofKernels`. Backups and unfinished kernels need that.
+6. A new table of a host or a service is safe beside the last release, which ignores it. But that release also removes none of its rows.
 
 The hellos, the refusals, the fetching of the map and its first two fields never change.
 

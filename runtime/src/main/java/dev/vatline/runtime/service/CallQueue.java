@@ -240,6 +240,18 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         unreviewed = page.hasMore() ? page.rows().getLast().key() + 1 : 0;
     }
 
+    /** Release 0.4.0 answers a call without removing its row. */
+    private void forgetAnsweredRests() {
+        List<Table.Row<Long, Long>> oldest =
+                restsBegun.read(restsBegun.all(), 1).rows();
+        if (!oldest.isEmpty() && !calls.containsKey(oldest.getFirst().key())) {
+            restsBegun.read(restsBegun.all(), PAGE_ROWS).rows().stream()
+                    .map(Table.Row::key)
+                    .filter(number -> !calls.containsKey(number))
+                    .forEach(restsBegun::remove);
+        }
+    }
+
     @Override
     public void tick() {
         if (!isHeld()) {
@@ -248,6 +260,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (unreviewed > 0) {
             reviewRests();
         }
+        forgetAnsweredRests();
         if (policy.giveUpAfter().isPresent()) {
             List.of(ready, resting).forEach(this::giveUpOverdue);
         }

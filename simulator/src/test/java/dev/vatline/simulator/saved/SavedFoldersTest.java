@@ -38,6 +38,7 @@ class SavedFoldersTest {
         "format-3-class-path, c037cdb0e31a651e3dda9d37b78b2b0ab03378ad07adc9262cace7d99016e49c",
         "format-4-backup, 8de5bffdf7221da49986ffe0a77b3ba15c32aa10941a4279282fda3d91b78e02",
         "format-4-services, 68cfd35b0851e8a547b74680bd921e53d2723e1b22aae87fca247ce59626ce35",
+        "format-4-went-back, d63c21b535cbdad03c5b6c033fa53911f2abe64ada013baf7a2f0cd39d2bba98",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {
