@@ -20,11 +20,15 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two restores of one backup share nothing, and may count through the very same numbers. */
 class TwinRestoresTest {
     interface Mint extends Remote {
         Promise<UUID> id();
+
+        /** Takes unique ids until one is at least this, or it has taken a great many, and returns the last. */
+        Promise<Long> uniqueIdFrom(long least);
 
         Promise<UUID> ask(Listener listener);
 
@@ -44,6 +48,15 @@ class TwinRestoresTest {
         }
 
         @Override
+        public Promise<Long> uniqueIdFrom(long least) {
+            long id = uniqueId();
+            for (int taken = 1; id < least && taken < 1 << 26; taken++) {
+                id = uniqueId();
+            }
+            return Promise.of(id);
+        }
+
+        @Override
         public Promise<UUID> ask(Listener listener) {
             return listener.callId();
         }
@@ -56,6 +69,10 @@ class TwinRestoresTest {
     }
 
     private record Twin(Client client, Mint mint) {
+        long uniqueIdFrom(long least) {
+            return client.await(mint.uniqueIdFrom(least));
+        }
+
         UUID callId() {
             return client.await(mint.ask(client.export(Listener.class, () -> Promise.of(client.callId()))));
         }
@@ -88,6 +105,16 @@ class TwinRestoresTest {
     @Test
     void theirGlobalIdsDiffer() {
         assertDifferOnlyByChance(one.client.await(one.mint.id()), other.client.await(other.mint.id()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore skips ids by the backup's age alone, and a long has no room for random bits",
+            withExceptions = AssertionError.class)
+    void theirUniqueIdsDiffer() {
+        long beyondBoth = Math.max(one.uniqueIdFrom(0), other.uniqueIdFrom(0)) + 1000;
+
+        assertThat(one.uniqueIdFrom(beyondBoth)).isNotEqualTo(other.uniqueIdFrom(beyondBoth));
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes found a cluster only when an operator asks, and only if none of them has a past. */
 class InitTest {
@@ -62,6 +63,32 @@ class InitTest {
         createTally();
         assertRefused(init(), "has run before");
         assertThat(count(2)).isEqualTo(2);
+    }
+
+    /** It would be right to refuse the command. */
+    @Test
+    @ExpectedToFail(
+            value = "the nodes look new, and the command keeps no record of a founding",
+            withExceptions = AssertionError.class)
+    void itLosesNoCallIfItIsRunWhileNoVolumeIsMounted() {
+        start(4, 3);
+        List<Image> real = world.nodes().stream().map(SimulatedNode::saveDisk).toList();
+        wipe(world.nodes());
+        long last = 1;
+        if (init().equals(DONE)) {
+            createTally();
+            last = count(2);
+        }
+        world.run(A_WHILE);
+
+        IntStream.range(0, real.size()).forEach(node -> world.nodes().get(node).restoreDisk(real.get(node)));
+        world.heal();
+        world.run(A_WHILE);
+        Client client = world.client("east");
+        var next = client.future(client.lookup("tally", Tally.class).count(last + 1));
+        world.run(A_WHILE);
+
+        assertThat(next).isCompletedWithValue(last + 1);
     }
 
     @ParameterizedTest(name = "{0} replicas")

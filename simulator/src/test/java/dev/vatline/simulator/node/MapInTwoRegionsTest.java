@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of the map's replicas are in the east, and the third is on west-0. The two must be able to go on without it, and
  * yet confirm nothing that only the east has. */
@@ -78,6 +79,22 @@ class MapInTwoRegionsTest {
         world.node("east-1").restart();
 
         operator.amend(ISSUE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the lost replica keeps its vote, and one that restarts must hear every voter",
+            withExceptions = AssertionError.class)
+    void theMapNeedsNoOperatorForARestartAfterTheSecondRegionIsLost() {
+        world.nodesIn("west").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(15));
+        world.node("east-1").crash();
+        world.node("east-1").restart();
+        world.run(Duration.ofMinutes(3));
+
+        assertThat(operator.health().problems())
+                .noneMatch(problem -> problem.equals("the map has no leader")
+                        || (problem.startsWith("the map on") && problem.contains("vatline override")));
     }
 
     @Test

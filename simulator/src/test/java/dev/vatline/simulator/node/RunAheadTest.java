@@ -17,6 +17,7 @@ import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.ahead.AheadRows;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -25,8 +26,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -260,6 +263,74 @@ class RunAheadTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a kernel does not send its aborted batches again to a map that has lost them",
+            withExceptions = AssertionError.class)
+    void anOverrideOfTheMapLetsNoTurnCountTwice() {
+        assertOneRunCountsAfterAnOverrideOfTheMap(SimulatedNode::crash);
+    }
+
+    @Test
+    void oneThatGivesUpNoCommitLetsNoTurnCountTwice() {
+        assertOneRunCountsAfterAnOverrideOfTheMap(_ -> {});
+    }
+
+    private void assertOneRunCountsAfterAnOverrideOfTheMap(Consumer<SimulatedNode> toLastKeeperBetweenRuns) {
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        SimulatedNode keeper = world.node("south-0");
+        boolean hasRunAgain = runsATurnAgain(0, hostsOf(5), () -> toLastKeeperBetweenRuns.accept(keeper));
+        keeper.crash();
+        goOnFrom(keeper, List.of(Charter.KEEPERS, 0, 3, 6));
+        abandonKernel4(holdersOf(4));
+
+        assertThat(witness.await(neighbour.visits()))
+                .as("the warming visit, and the turn's first run only if it had no second")
+                .isEqualTo(hasRunAgain ? 1 : 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the overridden kernel calls a batch that it has lost dead, so the neighbour undoes its own",
+            withExceptions = AssertionError.class)
+    void anOverrideOfAKernelUndoesNothingThatItsNeighbourHasConfirmed() {
+        assertANeighboursCallOutlivesAnOverride(SimulatedNode::losePower);
+    }
+
+    @Test
+    void oneThatGivesUpNoCommitUndoesNothingAtANeighbour() {
+        assertANeighboursCallOutlivesAnOverride(_ -> {});
+    }
+
+    /** Kernel 5 hears that a batch of kernel 4 is final, answers a later call, and loses power before it has saved that news. */
+    private void assertANeighboursCallOutlivesAnOverride(Consumer<SimulatedNode> toSurvivorBeforeTheBatch) {
+        warm();
+        Client caller = westernClientOn(4);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        List<Station> rest = List.of(caller.await(caller.lookup("station-5", Station.class)));
+        Client witness = westernClientOn(5);
+        Station bystander = witness.await(witness.create(
+                "bystander", Station.class, Blueprint.of(Stop.class).onKernel(5)));
+        caller.await(sender.visit(rest));
+        world.settle();
+        SimulatedNode follower = holdersOf(4).getLast();
+        List<SimulatedNode> neighbours = holdersOf(5);
+        toSurvivorBeforeTheBatch.accept(follower);
+        var _ = sender.visit(rest);
+        world.run(Duration.ofMillis(10));
+        Promise<Integer> visit = bystander.visit(List.of());
+        int confirmed = witness.await(visit);
+        follower.losePower();
+        neighbours.forEach(SimulatedNode::losePower);
+        neighbours.forEach(SimulatedNode::restart);
+
+        goOnFrom(follower, List.of(4, 1, 7));
+
+        assertThat(client.await(client.lookup("bystander", Station.class).visits()))
+                .isEqualTo(confirmed);
+    }
+
     /** The keepers share kernel 3's nodes. */
     @Test
     void aKernelThatReachesNeitherItsNeighbourNorTheMapRunsNoTurnAgain() {
@@ -319,8 +390,15 @@ class RunAheadTest {
         }
     }
 
-    /** Kernel 4 visits kernel 5 in a batch that is lost. A second run of that turn would visit the east instead. */
     private boolean runsATurnAgainBeforeItIsLost(int eastKernel, List<Host> cutOff) {
+        List<SimulatedNode> doomed = holdersOf(4);
+        boolean hasRunAgain = runsATurnAgain(eastKernel, cutOff, () -> {});
+        abandonKernel4(doomed);
+        return hasRunAgain;
+    }
+
+    /** Kernel 4 visits kernel 5 in a batch that is lost. A second run of that turn would visit the east instead. */
+    private boolean runsATurnAgain(int eastKernel, List<Host> cutOff, Runnable betweenRuns) {
         warm();
         Client caller = world.clientProcess("caller", "east", options -> options.onKernel(eastKernel))
                 .client();
@@ -333,15 +411,33 @@ class RunAheadTest {
         Cut lost = loseNextBatchOf(4);
         var answer = sender.visitEither(world.now().toEpochMilli() + 500, neighbour, east);
         world.run(Duration.ofMillis(100));
-        List<SimulatedNode> doomed = holdersOf(4);
         world.network().partition(hostsOf(4), cutOff);
+        betweenRuns.run();
         first.crash();
         world.run(Duration.ofSeconds(1));
         lost.mend();
         first.restart();
-        boolean hasRunAgain = world.runUntil(answer::succeeded, Duration.ofSeconds(30));
-        abandonKernel4(doomed);
-        return hasRunAgain;
+        return world.runUntil(answer::succeeded, Duration.ofSeconds(30));
+    }
+
+    /** Groups that share their nodes lose every disk but that of one which is down, and an operator lets them go on from that one. */
+    private void goOnFrom(SimulatedNode survivor, List<Integer> groups) {
+        List<SimulatedNode> lost = holdersOf(groups.getFirst());
+        lost.forEach(SimulatedNode::destroy);
+        lost.forEach(SimulatedNode::restart);
+        survivor.restart();
+        world.run(Duration.ofSeconds(15));
+        for (int group : groups) {
+            var _ = new Operator(world, "east")
+                    .ask(new AdminRequest.OverrideGate(group))
+                    .expect(AdminReply.Done.class);
+        }
+        world.run(Duration.ofSeconds(30));
+    }
+
+    private Client westernClientOn(int kernel) {
+        return world.clientProcess("western-" + kernel, "west", options -> options.onKernel(kernel))
+                .client();
     }
 
     /** Kernels 1 and 7 have the same nodes. */

@@ -114,6 +114,18 @@ class SecondFailureTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "neither survivor can tell its disk from an old one while the lost node still has a vote",
+            withExceptions = AssertionError.class)
+    void aPowerCutThatOneMachineDoesNotSurviveNeedsNoOperator() {
+        start(World.plan().regions("east"));
+        world.nodes().forEach(SimulatedNode::losePower);
+        world.nodes().subList(0, 2).forEach(SimulatedNode::restart);
+
+        assertServes();
+    }
+
+    @Test
     @ExpectedToFail("the restarted replica cannot tell its disk from one that predates the end of the move")
     void aLoneReplicaThatRestartsAsItsDestinationIsLostNeedsNoOperator() {
         suffer(Failures.A_LONE_REPLICA_RESTARTS_AS_ITS_DESTINATION_IS_LOST);

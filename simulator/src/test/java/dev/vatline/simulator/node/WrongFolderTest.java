@@ -322,6 +322,79 @@ class WrongFolderTest {
         assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a wrong folder shows only in the kernels that its node should hold",
+            withExceptions = AssertionError.class)
+    void noKernelIsHiddenOnANodeThatHeldNothing() {
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        SimulatedNode target = world.leaderOf(kernel + 1);
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Retire(List.of(kernel + 1), "east"));
+        operator.await(reports -> reports.map().isRetired(kernel + 1));
+        world.run(A_WHILE);
+        List<Image> real = restartOnEmptyFolders(List.of(target));
+
+        operator.amend(new Amendment.Drain(world.leaderOf(kernel).name()));
+        world.run(A_WHILE);
+        putBack(List.of(target), real);
+
+        assertServes();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "gathering moves all kernels at once, so none is left to show a wrong folder",
+            withExceptions = AssertionError.class)
+    void noKernelIsHiddenWhileItsReplicasAreGathered() {
+        start(World.plan().spreadReplicas(), 3);
+        Seat home = seat();
+        new Operator(world, "east").amend(new Amendment.Place(Placement.REGION));
+        List<SimulatedNode> targets = world.nodesIn("west").stream()
+                .filter(node -> !home.replicas().contains(world.nodes().indexOf(node)))
+                .toList();
+        List<Image> real = restartOnEmptyFolders(targets);
+        world.run(Duration.ofMinutes(1));
+
+        putBack(targets, real);
+
+        assertServes();
+    }
+
+    /** The target's word that it has the kernel is on its way to the map when it restarts. */
+    @Test
+    @ExpectedToFail(value = "no check-in comes in time to show the wrong folder", withExceptions = AssertionError.class)
+    void noMoveEndsOnOneThatItsTargetRestartsOnAtTheLastMoment() {
+        // A first run of the same seed shows when the move ends.
+        var _ = beginALoneMove();
+        world.runUntil(() -> seat().leaving().isEmpty());
+        long endNanos = world.nowNanos();
+        Seat moving = beginALoneMove();
+        world.run(Duration.ofNanos(endNanos - world.nowNanos()).minusMillis(20));
+
+        var _ = restartOnEmptyFolders(
+                List.of(world.nodes().get(moving.replicas().getFirst())));
+
+        assertThat(seat().holders()).as("the nodes that keep a copy").containsAll(moving.leaving());
+    }
+
+    private Seat beginALoneMove() {
+        clients = 0;
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        new Operator(world, "east")
+                .amend(new Amendment.Drain(world.leaderOf(kernel).name()));
+        world.runUntil(() -> !seat().leaving().isEmpty());
+        return seat();
+    }
+
+    private void assertServes() {
+        assertThat(serves())
+                .as(
+                        "it serves, while status says %s",
+                        new Operator(world, "east").health().problems())
+                .isTrue();
+    }
+
     /** Its node cannot be stopped first, since the map would stop with it. */
     @Test
     void aKernelWhoseOnlyReplicaIsEmptyCanBeAbandonedWhileItsNodeRuns() {

@@ -1,0 +1,59 @@
+# Losses with no fix
+
+If two histories leave every node with the same disk, memory and packets, the nodes must do the same in both. Each pair below demands opposite things, so no rule is right in both.
+The pairs hold only while the other promises stand, and each section says what they leave open.
+
+## Folders that go back by moments
+
+1. A kernel's folders are copied, and the power fails.
+2. They are copied, a call is confirmed and its client leaves. The power fails before the map hears, and the copies are put back.
+
+The kernel must serve after the first, and must not after the second. A third replica that was cut off all the while sees the same in both.
+Only [a witness of every commit](bugs/folders-that-are-moments-old.md) could tell, and that is one more replica.
+
+This does not excuse giving out the same `uniqueId()`s again. Skipping ahead is harmless in both histories, so that part can be fixed.
+
+## Two lost disks of three
+
+Replica C is down. Then the disks of A and B are destroyed, and C returns.
+
+1. Meanwhile A and B confirmed "pay Ann".
+2. Meanwhile they confirmed "pay Bob".
+
+Nothing that is left differs, so the call cannot be had back. The kernel waits, and only an `override` accepts the loss. More replicas would take more lost disks, and then meet the same pair.
+
+If another kernel had a frame from the lost commit, the whole kernel stops, since [nothing says which vats ran in it](bugs/a-contradicted-kernel-stays-down.md). That shows that no node can pick the
+untouched vats. An operator may know them, so losing those too could be avoided.
+
+## A destroyed region, or a lone replica's disk
+
+The west is cut off, confirms a call, and is destroyed.
+
+1. The call sent a payment to the east.
+2. It sent nothing.
+
+The east must pay in the first and not in the second, and has had no packet in either. The only way out is to confirm nothing until another region has it, which is the placement `spread`.
+For a lone replica, read "its disk" for "the west". Backups that are taken more often would shorten the loss, and cannot end it.
+
+## Two restores of one backup
+
+1. A backup is restored at noon.
+2. It is restored at noon, and another copy of it has been restored on machines that these never hear from.
+
+The nodes see the same in both. Whichever ids they may give in the first, the other restore, with the same backup and time, may have given too. So nothing can make the ids certain to differ.
+
+Chance can make a repeat unlikely, as it does for `globalId()`. A `uniqueId()` has [only 46 bits](bugs/two-restores-repeat-ids.md) for that. With a random start, two restores that each use 10¹⁰ of a kernel's
+numbers would still overlap about once in 3,500 times. That is a limit of the `long`, and not of what nodes can know.
+
+## Narrow references of the first two releases
+
+An account gave a reference to a holder, under [one of those releases](bugs/narrow-export-gave-whole-object.md).
+
+1. It passed `this`, and meant the holder to withdraw.
+2. It passed `export(Viewer.class, this)`, and meant the holder only to look.
+
+Both saved the same name. One program can have both lines, and nothing saved says which ran. A withdrawal must run in the first and be refused in the second. Only the program's owner knows, and can move the state to a new object.
+
+## Tests
+
+`LostCommitsTest` has the first three, `TwinRestoresTest.theirUniqueIdsDiffer` the fourth, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
