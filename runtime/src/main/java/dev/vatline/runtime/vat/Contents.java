@@ -164,7 +164,7 @@ final class Contents {
     /** A checksum stands for bytes, which can be many. */
     private static List<?> itemsOf(Object container) {
         if (container instanceof Collection<?> items) {
-            return new ArrayList<>(items);
+            return Arrays.asList(items.toArray());
         } else if (container instanceof Map<?, ?> map) {
             List<@Nullable Object> items = new ArrayList<>(map.keySet());
             items.addAll(map.values());

@@ -25,7 +25,7 @@ final class RowCopies {
         Contents put = Contents.NONE;
 
         /** The copies that were got since. */
-        List<Contents> got = new ArrayList<>(0);
+        List<Contents> got = List.of();
 
         /** Most rows are got at most once and put once, and need none. */
         @Nullable
@@ -60,7 +60,9 @@ final class RowCopies {
 
     void got(RowTable<?, ?> table, byte[] key, Object value) {
         Contents copy = Contents.of(value);
-        row(table, key).got.add(copy);
+        Row row = row(table, key);
+        row.got = row.got.isEmpty() ? new ArrayList<>(1) : row.got;
+        row.got.add(copy);
         newlyReturned.add(copy);
     }
 
@@ -90,7 +92,7 @@ final class RowCopies {
             uncharged.accept(() -> replace(row, put, updated));
         }
         row.put = put;
-        row.got = new ArrayList<>(0);
+        row.got = List.of();
         lastPut = put;
     }
 

@@ -166,7 +166,9 @@ public final class RowTable<K, V> implements Table<K, V> {
         ValueWriter out = ValueWriter.start(scope);
         out.declare(slot().values());
         write(whole, value, out);
-        inKey.forEach(out::keep);
+        for (int i = 0; i < inKey.size(); i++) {
+            out.keep(inKey.get(i));
+        }
         Value row = out.finish();
         check.accept(row);
         RoundTrip.require(key, slot().keys().shape(), scope);
