@@ -35,5 +35,5 @@ No format changes, so it needs no cluster version. A kernel of 0.4.0 still compa
 
 - `own` is no longer zero, so a key's row and its request are about 8 bytes longer.
 - After a restart, a true retry gets `UNKNOWN` if it passes an unpublished object, a resolver or an undecided promise, or if its types have changed.
-- If either client is of 0.4.0, so it does with any promise of its own.
+- If either client is of 0.4.0, so it does with any promise of its own. That release sends the same fingerprint for a promise of 200 as for one of 999, so the first result could be another request's.
 - A shape is read from the bytes. Another request whose `Optional` or list is empty where the first one's was not gets `UNKNOWN`, where it got `NOT_RUN`.

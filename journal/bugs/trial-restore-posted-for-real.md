@@ -6,6 +6,6 @@
 
 **Cause.** Only a local restore set `hold_posts`.
 
-**Fix.** Neither default is safe: a trial must hold, and a recovery must not. So `restore` refuses a backup with services until each configuration says which it is.
+**Fix.** Neither default is safe: a trial must hold, and a recovery must not. So `restore` refuses a backup with services until each configuration says which it is. It also does if a kernel's file is not on that machine, since a service can move there later.
 
-**Test.** `TrialRestoreIT.aConfigurationMustSayWhetherItsNodePosts`
+**Test.** `TrialRestoreIT.aConfigurationMustSayWhetherItsNodePosts` and `RestoreTest.aFileThatIsNotOnThisMachineMayHaveAService`

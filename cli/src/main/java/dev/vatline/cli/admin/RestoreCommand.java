@@ -88,9 +88,10 @@ public final class RestoreCommand implements Callable<Integer> {
         nodes.forEach(RestoreCommand::requireEmpty);
         List<Integer> needed = isCheck || nodes.isEmpty() ? restore.allKernels() : kernels;
         restore.check(needed, meter.toward("Checking", bytesOf(restore, needed)));
-        if (nodes.stream().anyMatch(node -> node.holdsPosts().isEmpty()) && restore.hasService()) {
+        if (nodes.stream().anyMatch(node -> node.holdsPosts().isEmpty()) && restore.mayHaveService()) {
             throw new IllegalArgumentException(
-                    "the backup has services, which would post to their real addresses. At the top of every node's configuration,"
+                    "the backup has services, or may have in a file that is not here. They would post to their real addresses."
+                            + " At the top of every node's configuration,"
                             + " put hold_posts = true for a trial, or hold_posts = false if this cluster replaces the old one");
         }
         List<String> restored = new ArrayList<>();

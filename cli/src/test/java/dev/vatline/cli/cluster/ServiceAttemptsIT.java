@@ -9,12 +9,16 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -31,6 +35,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ServiceAttemptsIT extends OnThreeNodes {
     interface Bank extends Remote {
         Promise<Void> pay();
+    }
+
+    interface Scanner extends Remote {
+        Promise<byte[]> scan(int size);
     }
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -57,17 +65,32 @@ class ServiceAttemptsIT extends OnThreeNodes {
 
     @Test
     void aNodeThatIsStoppedWaitsForItsPosts() throws Exception {
+        // Time enough to hand the kernel over.
+        checkAReplyAfterAStop(Duration.ofMillis(500));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It waits for only five seconds", withExceptions = AssertionError.class)
+    void aNodeThatIsStoppedWaitsForASlowPost() throws Exception {
+        checkAReplyAfterAStop(Duration.ofSeconds(20));
+    }
+
+    private void checkAReplyAfterAStop(Duration delay) throws Exception {
         try (Client client = connect()) {
             var paid = client.future(client.lookup("bank", Bank.class).pay());
             HttpExchange post = posts.take();
             LocalNode leader = cluster.leaderOf(0);
-            leader.process().orElseThrow().destroy();
+            var process = leader.process().orElseThrow();
+            process.destroy();
             while (!Files.readString(leader.logFile()).contains("Stopping")) {
                 Thread.sleep(10);
             }
-            // Time enough to hand the kernel over.
-            Thread.sleep(500);
-            accept(post);
+            process.onExit()
+                    .completeOnTimeout(process, delay.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+            if (process.isAlive()) {
+                accept(post);
+            }
             assertThat(paid).succeedsWithin(PATIENCE);
         }
     }
@@ -129,6 +152,23 @@ class ServiceAttemptsIT extends OnThreeNodes {
 
             mayReturn.complete(null);
             assertThat(second.exceptionally(_ -> null)).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its heartbeats share the connection", withExceptions = AssertionError.class)
+    void aWorkerIsNotTakenForDeadDuringASlowUpload() throws Exception {
+        launcher.succeed("services create scans --attempts 1");
+        var options = cluster.operatorOptions();
+        var network = new NettyNetwork(Tls.forClient(options.authority()));
+        try (var uplink = new SlowUplink(network);
+                var loop = NettyLoop.start("worker");
+                Client client = connect()) {
+            loop.execute(() -> Client.open(options, loop, uplink, new SplittableRandom(1), _ -> {})
+                    .serve("scans", Scanner.class, size -> Promise.of(new byte[size])));
+            Scanner scanner = client.lookup("scans", Scanner.class);
+            client.await(scanner.scan(1), PATIENCE);
+            assertThat(client.future(scanner.scan(1_000_000))).succeedsWithin(PATIENCE);
         }
     }
 

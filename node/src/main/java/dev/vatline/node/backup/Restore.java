@@ -86,16 +86,18 @@ public record Restore(Path folder, Manifest manifest) {
         }
     }
 
-    /** Whether a service is in one of the kernels whose files are here. */
-    public boolean hasService() {
+    /** A kernel whose file is not on this machine may have one too. */
+    public boolean mayHaveService() {
+        // Earlier formats had no services.
+        if (manifest.rowFormat() < Versions.FIRST) {
+            return false;
+        }
         AtomicBoolean isFound = new AtomicBoolean();
         for (int kernel : allKernels()) {
-            // Earlier formats had no services.
-            if (!isFound.get()
-                    && manifest.rowFormat() >= Versions.FIRST
-                    && Files.exists(BackupFolder.kernelFile(folder, kernel))) {
-                read(kernel, row -> isFound.compareAndSet(false, isService(row)), _ -> {});
+            if (isFound.get() || !Files.exists(BackupFolder.kernelFile(folder, kernel))) {
+                return true;
             }
+            read(kernel, row -> isFound.compareAndSet(false, isService(row)), _ -> {});
         }
         return isFound.get();
     }

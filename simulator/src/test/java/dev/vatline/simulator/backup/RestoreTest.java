@@ -308,6 +308,15 @@ class RestoreTest {
     }
 
     @Test
+    void aFileThatIsNotOnThisMachineMayHaveAService() throws IOException {
+        Backups.take(world, folder);
+        assertThat(Restore.open(folder).mayHaveService()).isFalse();
+
+        Files.delete(folder.resolve("kernel-2"));
+        assertThat(Restore.open(folder).mayHaveService()).isTrue();
+    }
+
+    @Test
     void aLaterFormatIsRefusedByName() throws IOException {
         Backups.take(world, folder);
         byte[] whole = Files.readAllBytes(folder.resolve("manifest"));

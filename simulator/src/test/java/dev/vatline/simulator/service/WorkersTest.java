@@ -118,6 +118,38 @@ class WorkersTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A client is not told its node's largest packet", withExceptions = AssertionError.class)
+    void anAnswerThatIsLargerThanAPacketDoesNotEndItsWorker() {
+        Caps tiny = Caps.DEFAULT.forHeap(64 << 20, 4);
+        start(tiny, ServicePolicy.DEFAULT);
+        serveArchive();
+        Promise<byte[]> large = lane(Archive.class).swap(new byte[0], tiny.packetBytes() + 1);
+        var ended = process.ended();
+        world.runUntil(() -> large.isSettled() || ended.isDone());
+        assertThat(ended).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A timeout frees a stage's place, since it may never complete",
+            withExceptions = AssertionError.class)
+    void aStageThatOutlastsItsTimeoutCountsTowardTheLimit() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        List<CompletableFuture<Integer>> stages = new ArrayList<>();
+        process.serve(
+                NAME,
+                Shelf.class,
+                _ -> {
+                    stages.add(new CompletableFuture<>());
+                    return process.promise(stages.getLast());
+                },
+                1);
+        var _ = lane(Shelf.class).put(new byte[0]);
+        world.run(ServicePolicy.DEFAULT.timeout().plusSeconds(10));
+        assertThat(stages).filteredOn(stage -> !stage.isDone()).hasSize(1);
+    }
+
+    @Test
     void answersThatDoNotFitTogetherAreSentApart() {
         start(Caps.DEFAULT.forHeap(64 << 20, 2), ServicePolicy.DEFAULT);
         List<Promise<byte[]>> results = Stream.generate(
