@@ -174,16 +174,24 @@ class BystandersTest {
             withExceptions = AssertionError.class)
     void herTimerDoesNotWaitForThoseOfSeveralVatsThatCameDueJustBefore() {
         int vats = 10;
-        long dueMillis = script.rig.clock.wallMillis() + 10_000;
-        script.on("set", play -> IntStream.range(0, FLOOD / vats).forEach(_ -> setTimer(play, "flooded", dueMillis)));
-        script.on("nap", play -> setTimer(play, "light", dueMillis + 1));
-        IntStream.range(0, vats).forEach(number -> client.ask(script.vat("flooder" + number, 1), "set"));
-        client.ask(ann, "nap");
+        // Small parts would give each of these vats a line after 16 timers.
+        Script usual = new Script();
+        long dueMillis = usual.rig.clock.wallMillis() + 10_000;
+        usual.on("set", play -> IntStream.range(0, FLOOD / vats).forEach(_ -> setTimer(play, "due", dueMillis)));
+        usual.on("nap", play -> setTimer(play, "woke", dueMillis + 1));
+        usual.on("due", _ -> {});
+        IntStream.range(0, vats).forEach(number -> usual.client.ask(usual.vat("flooder" + number, 1), "set"));
+        usual.client.ask(usual.vat("ann", 1), "nap");
+        usual.rig.clock.runFor(1_000);
+        Machine machine = usual.rig.machines.get(1);
+        long writesBefore = machine.rows.writes();
 
-        script.rig.machines.get(1).crawl();
-        script.rig.clock.runUntil("she woke", () -> !script.seen.isEmpty());
+        machine.crawl();
+        usual.rig.clock.runUntil("she woke", () -> !usual.seen.isEmpty());
 
-        assertThat(Integer.parseInt(script.seen.getFirst())).isLessThan(FLOOD / 4);
+        assertThat(machine.rows.writes() - writesBefore)
+                .as("rows written before she woke")
+                .isLessThan(FLOOD / 4);
     }
 
     @Test
