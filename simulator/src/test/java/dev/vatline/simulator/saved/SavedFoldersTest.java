@@ -35,6 +35,7 @@ class SavedFoldersTest {
         "format-3-merged, 552e88aaff1978fd2c94e1f3e1d914890ca72cf7fba78f7a81682751cfc42e80",
         "format-3-merged-backup, e7474fb9e085a1e97a3f1ddc439a45e91d91e675eeaa053b36882fdb222a8c21",
         "format-3-merging, b6205bab73d5a328ae21e584edcc4c690b8a9ae1c69ed3dadee43b07d75f1d32",
+        "format-3-miscounted, 3468e3defb824855a5e871eaad71ef8b45d34469ac521e32611b1ddd50a7bf92",
         "format-3-class-path, c037cdb0e31a651e3dda9d37b78b2b0ab03378ad07adc9262cace7d99016e49c",
         "format-4-backup, 8de5bffdf7221da49986ffe0a77b3ba15c32aa10941a4279282fda3d91b78e02",
         "format-4-services, 68cfd35b0851e8a547b74680bd921e53d2723e1b22aae87fca247ce59626ce35",
