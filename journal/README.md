@@ -34,6 +34,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
+| [Bounded steps](bounded-steps.md) | Each scan that could grow with the data, and its bound |
+| [Streams](streams.md) | Leaving answers at their homes, so that a delay makes no frame too large |
 
 ## The log
 
@@ -103,6 +105,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Work that is in the history only](unfinished-work.md) | A tidying of the benchmarks that is not in the product |
 | [The size of the source](size-of-the-source.md) | Why the source did not shrink, what restructuring saved, and what was left |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
+| [Many sleepers](clocks-of-many-sleepers.md) | Which clocks must confirm the time, and what cannot be told apart |
 
 ## Programs and clients
 
@@ -140,6 +143,10 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
+| [Provenance](provenance.md) | Which record an unknown component belongs to, after a rollback |
+| [What migrations must prove](what-migrations-must-prove.md) | Making up for a constructor on every path |
+| [Untyped records](untyped-records.md) | Migrating what travels or rests without its type |
+| [Comparing requests](comparing-requests.md) | When a repeat of a key is the same request, another, or unknown |
 
 ## Checking and measuring
 

@@ -54,7 +54,7 @@ class SavedKeysTest {
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
                 Client client = open(cluster)) {
-            var _ = net(client, areKnown, "ab", "bc");
+            assertReused(client, net(client, areKnown, "ab", "bc"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "ac", "bb"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "bc", "ab"), Certainty.UNKNOWN);
             assertThat(client.await(book(client, 'a').net(Set.of()))).isEqualTo(2);
