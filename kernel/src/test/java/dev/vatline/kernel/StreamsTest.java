@@ -269,6 +269,25 @@ class StreamsTest {
         assertThat(press.script.seen).containsExactly("take");
     }
 
+    @Test
+    @ExpectedToFail(value = "its room is halved at each link", withExceptions = AssertionError.class)
+    void aWaitingCallKeepsAllOfASmallStream() {
+        Press press = new Press();
+        Act.MakePromise dam = press.makeIn(press.script.vat("broker", 1));
+        press.client.tell(dam.promise(), "follow 1000", press.promise(0));
+        for (int link = 0; link < 2 * PAGES; link += 2) {
+            press.publish(link, 100, link + 1, link + 2);
+            press.publish(link + 1, 100);
+            press.script.rig.clock.runFor(200);
+        }
+        press.script.settle();
+        press.script.rig.network.freeze(0, 2, 20_000);
+        press.client.resolve(dam, press.reader);
+        press.script.rig.clock.runFor(10_000);
+
+        assertThat(press.read.size()).isEqualTo(2 * PAGES);
+    }
+
     private static Settings withSoftCap(long bytes) {
         return Settings.DEFAULT.with(new Caps(bytes, 1L << 30, 1L << 34, 64 << 10, 1_000_000));
     }
