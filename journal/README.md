@@ -34,6 +34,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
+| [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
 | [Bounded steps](bounded-steps.md) | Each scan that could grow with the data, and its bound |
 | [Streams](streams.md) | Leaving answers at their homes, so that a delay makes no frame too large |
 
