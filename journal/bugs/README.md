@@ -2,16 +2,24 @@
 
 Each page says how a bug showed, what caused it, how it was fixed, what that costs and which test shows it. The [known issues](../../docs/known-issues.md) are those that are open.
 
+- [A 422 with a plain text body was not a refusal](plain-refusal-was-unknown.md)
+- [A JavaScript error with a `type` property did not have its name as its type](javascript-error-loses-its-name.md)
 - [A POST answered 200 with references that did not work](post-gave-references-that-did-not-work.md)
 - [A POST that curl or Java sent again ran twice](post-is-sent-twice.md)
+- [A POST that was too large said `NOT_RUN` while another attempt with its key could run](refused-attempt-spoke-for-its-key.md)
 - [A POST's answer was cut off after 60 s, although it was being read](slow-answer-was-cut-off.md)
 - [A WebSocket that read slowly behind a buffer was cut](slow-websocket-reader-is-cut.md)
+- [A batch of updates no longer fitted in a turn](batch-of-updates-no-longer-fitted.md)
 - [A blueprint's argument reached the wrong constructor](wrong-constructor.md)
 - [A call between two healthy regions can wait for one that is cut off](waits-for-a-region-that-is-cut-off.md)
+- [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
 - [A call overtook earlier ones on a promise that `abandon` had broken](promise-broken-for-one-holder.md)
+- [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [A call overtook the resolution that it came through, just after its object had been paced](call-ahead-of-a-resolution-after-pacing.md)
 - [A call site that an overflow broke failed turns until a restart](a-broken-call-site-stayed-broken.md)
 - [A call that a published object had run was reported as `NOT_RUN`](redelivered-call-said-not-run.md)
+- [A call that got a 204 with a framing header was posted for ever](empty-reply-was-posted-for-ever.md)
+- [A call that one of the first two releases gave to a client could say `NOT_RUN`, or be applied twice](early-sessions-calls-could-run-twice.md)
 - [A call that was made after an override was dropped as a repeat](calls-after-an-override-were-dropped.md)
 - [A call with a failed promise in its arguments does not reach a JavaScript object](failed-argument-skips-javascript.md)
 - [A caller's promise of the wrong type parked an object for everyone](wrong-type-parks-an-object.md)
@@ -24,15 +32,17 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A client's one-way call could be refused without a trace](refused-one-way-call-unlisted.md)
 - [A client's own promise showed later changes to its value](own-promise-shared-its-value.md)
 - [A client's trace depth stopped a link](trace-depth-stops-a-link.md)
+- [A closed client's empty session stayed for ten minutes](empty-session-stayed.md)
 - [A confirmed call was dropped as a repeat, after two old disks beside a replica that lagged](lagging-leader-dropped-calls.md)
 - [A constructor's statements ran on old objects, out of order](constructor-statements-ran.md)
+- [A cut read all of its vat's waits in one step](cut-read-all-waits.md)
 - [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](long-loops-and-streams.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](deployed-caches-no-longer-loaded.md)
+- [A deposit that a full vat refused was not refunded](a-full-vats-refusal-was-not-refunded.md)
 - [A dismissal or retry that had been done was reported as not done](repeated-decision-counted-nothing.md)
-- [A kernel threw when a convoy halted in a place that a cycle had broken](convoy-halted-in-a-broken-place.md)
-- [Diagnosis asked abandoned kernels, and cycles were then never collected](diagnosis-asked-abandoned-kernels.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](displaced-processes-were-forgotten.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](failed-promise-in-a-page.md)
+- [A failure that JavaScript sent back as data lost `NOT_RUN`](failure-from-javascript-loses-not-run.md)
 - [A failure was listed nowhere after `break` or `abandon`](failure-unlisted-after-break-or-abandon.md)
 - [A failure went unlisted if its caller was ended while it waited](ended-vats-failure-unlisted.md)
 - [A failure's text was saved once for each call that it refused](failure-saved-for-each-refused-call.md)
@@ -47,9 +57,11 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
 - [A guessed timer cancelled any step of its vat](timers-could-be-guessed.md)
 - [A hung disk stopped a kernel that had two sound replicas](hung-disk-stopped-a-kernel.md)
+- [A kernel moved onto an abandoned node, which then drained for ever](a-kernel-moved-onto-an-abandoned-node.md)
 - [A kernel on an empty disk could not be abandoned if its node also had the map](empty-kernel-could-not-be-abandoned.md)
 - [A kernel ran out of names after 134 million sessions](sessions-use-up-names.md)
 - [A kernel served from empty or old disks, and `status` called it healthy](kernels-served-from-empty-or-old-disks.md)
+- [A kernel served from old folders while the map was silent](old-folders-served-beside-a-silent-map.md)
 - [A kernel serves from folders that are only moments old](folders-that-are-moments-old.md)
 - [A kernel stays down after an override gives up a commit that a peer saw](a-contradicted-kernel-stays-down.md)
 - [A kernel stopped on reading a large answer that it had deleted](deleted-answer-was-read.md)
@@ -57,8 +69,10 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A kernel that lost history during a merge could not be abandoned, nor its heir copied](lost-history-during-a-merge.md)
 - [A kernel that lost two nodes on its way to its heir could not be abandoned](newcomers-hid-a-lost-kernel.md)
 - [A kernel that was being retired moved onto a node whose volume was not mounted](retiring-kernel-moved-onto-a-wrong-folder.md)
+- [A kernel threw when a convoy halted in a place that a cycle had broken](convoy-halted-in-a-broken-place.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](heir-was-dead.md)
 - [A kernel's only replica was moved onto a node whose volume was not mounted](kernel-moved-onto-a-wrong-folder.md)
+- [A key that the first release saved answered any request](first-release-key-answered-anything.md)
 - [A keyed POST got 500 when its session ended](keyed-post-got-500.md)
 - [A keyed POST that was too large was told to try again for ever](too-large-post-was-retried.md)
 - [A keyed POST whose outcome was unknown was retried until it ran again](keyed-post-retried-until-it-ran-again.md)
@@ -67,26 +81,30 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A killed node's trial of its folder wrote on](a-killed-nodes-trial-wrote-on.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A large value never crossed a slow link](slow-link-looks-dead.md)
+- [A later request took the key](later-request-took-the-key.md)
 - [A leader whose disk hung stopped a kernel that had two sound replicas](leaders-hung-disk-stopped-a-kernel.md)
 - [A line that had waited at the gate for two seconds then moved many times slower](old-line-at-the-gate-moved-slowly.md)
+- [A list that a field shared with a record came back as two](constructor-split-a-shared-list.md)
 - [A local restore refused the backup of a spread cluster with a retired region](local-restore-after-a-retired-region.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](lone-replica-dropped-a-damaged-write.md)
 - [A loop that forwarded resolvers across kernels took quadratic time](probes-trailed-a-loop.md)
 - [A loop that went round five or more kernels still failed with `PathTooLong`](long-paths-over-many-kernels.md)
+- [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
 - [A loss during a merge took a healthy heir and its vats with it](lost-retiring-kernel-took-its-heir.md)
 - [A lost session's keyed call could run again while its result was still undecided](lost-session-outlived-by-its-result.md)
+- [A map that was made again founded a kernel for the second time](remade-map-founded-a-kernel-again.md)
 - [A map's keys could not be migrated from strings](map-keys-not-migrated.md)
 - [A missing part of a result said that its call had not run](missing-part-said-not-run.md)
 - [A move between kernels whose times differ upset timers](move-between-different-times.md)
 - [A move does not settle behind another vat's call that was relayed to a silent kernel](move-settles-behind-a-relayed-frame.md)
 - [A move failed if its target began to retire](move-into-a-retiring-kernel.md)
-- [A move onto wrong folders ended if one of its old nodes was down](move-with-no-way-back-was-settled.md)
 - [A move of two replicas had no way back from another region](two-replicas-had-no-way-back.md)
+- [A move onto wrong folders ended if one of its old nodes was down](move-with-no-way-back-was-settled.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](move-parks-a-first-release-set.md)
 - [A move ran timers out of order](move-reordered-timers.md)
-- [A moved vat's backlog from the second release was counted for ever](backlog-left-behind-by-a-move.md)
-- [A moved vat switched early when an upgrade was repeated](moved-vat-switched-early.md)
 - [A move's frames met the copy that their target was dropping](frames-met-a-half-dropped-copy.md)
+- [A moved vat switched early when an upgrade was repeated](moved-vat-switched-early.md)
+- [A moved vat's backlog from the second release was counted for ever](backlog-left-behind-by-a-move.md)
 - [A narrow window doubled several times before any credit could close it](window-opens-ahead-of-its-credits.md)
 - [A narrower token gets its holder's earlier references by repeating a key](narrower-token-repeats-a-key.md)
 - [A neighbour kept the effects of a batch that an abandoned kernel had taken back](taken-back-batch-of-an-abandoned-kernel.md)
@@ -94,23 +112,34 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A new cluster asked for an override when its only joined founder was damaged](damaged-founder-looked-old.md)
 - [A new kernel, or a replica's move, waited for a dead node for ever](changes-waited-for-a-dead-node.md)
 - [A node that came back late had a retry parked again](late-accusation-parked-a-retry.md)
+- [A node that returned after an override undid the map's later changes](returning-node-undid-the-map.md)
+- [A node that was restored again was locked out](half-restored-node-was-locked-out.md)
+- [A node took a renewed certificate that no handshake could use](renewal-with-an-unusable-key.md)
+- [A node with `max_clients` clients posted nothing](full-node-posted-nothing.md)
 - [A node with a full heap took two minutes to exit](full-heap-took-minutes-to-exit.md)
+- [A pause gave one promise of a stream two outcomes](a-pause-gave-a-promise-two-outcomes.md)
 - [A pause of a few seconds and then one lost machine stopped a kernel](pause-cost-a-vote.md)
 - [A placed vat moved with no `--force` once its shard had been abandoned](placement-lost-with-its-shard.md)
+- [A planned stop threw away the answers of posts under way](planned-stop-dropped-posts.md)
+- [A post that got 200 under an odd or large head was repeated for ever](odd-head-was-no-reply.md)
 - [A preview that was let go and came again wedged its session](preview-shown-twice.md)
-- [A result that a client was shown early could settle a second way](preview-outlived-its-sender.md)
-- [A later request with the same key could run in place of the first](later-request-took-the-key.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](lost-history-of-a-program.md)
 - [A promise retired early when a move's source was lost](count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](frame-storm-during-a-merge.md)
+- [A promise that settled before an upgrade reached the web unmigrated](old-result-reaches-the-web-unmigrated.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](call-to-a-kernel-that-does-not-exist.md)
+- [A record from the web was silently changed by its constructor](web-record-is-rounded.md)
+- [A record that a vat kept as an `Object` skipped its migration](record-in-plain-data-skips-its-migration.md)
+- [A record that replaced a sealed interface read a debit as a credit](sealed-case-skipped-a-migration.md)
 - [A record that replaced one in the same form was not converted](replaced-record-not-converted.md)
 - [A reference exported under a narrow interface gave the whole object](narrow-export-gave-whole-object.md)
 - [A refused call vanished if its result was ignored](ignored-refusal-vanished.md)
 - [A refused call vanished if its result was let go at once](refusal-after-a-release.md)
 - [A region that was lost during `placement spread` could not be abandoned](loss-while-spreading.md)
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
+- [A release that was put off ended a reference that came after it](put-off-release-ended-a-new-reference.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](restores-took-the-past-for-their-own.md)
+- [A result that a client was shown early could settle a second way](preview-outlived-its-sender.md)
 - [A result that another version meant failed its step, which was then gone](results-lost-across-versions.md)
 - [A result that settled after it was passed escaped the hard cap](late-answers-uncounted.md)
 - [A result whose wait had timed out was never released](timed-out-waits-leaked.md)
@@ -121,19 +150,34 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A revoked token worked again, and clients gave theirs to a removed node](revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](long-ring-of-neighbours.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](rollback-lost-forms-orders-sharing.md)
+- [A saved key with an accent got `NoSuchKey`](accented-key-was-not-found.md)
+- [A saved web call failed after an upgrade added a component](waiting-web-call-lacks-a-new-component.md)
+- [A second timer in a constructor never started in old objects](second-timer-never-started.md)
 - [A sent record, a wrapped sorted map, inner views and a bounded map came back different](values-that-changed.md)
+- [A service kept a row for each resting call that 0.4.0 answered](rests-outlived-their-calls.md)
+- [A service's HTTP replies filled the heap of one node after another](service-replies-filled-the-heap.md)
 - [A session that was used just after a merge could stop the heir for good](stale-alarm-after-a-merge.md)
+- [A set took one item twice, and could never be read again](set-took-an-item-twice.md)
 - [A settled promise of an optional reference came back as failed](settled-optional-reference.md)
+- [A settled promise of nothing was posted as a Java object's fields](service-posted-a-java-object.md)
+- [A slowed client's worker was taken for dead](slowed-client-silenced-its-worker.md)
 - [A slowed object took no call again after one of its steps had been parked](slowed-object-never-left-its-stall.md)
 - [A small packet or value filled a node's heap](small-input-fills-the-heap.md)
+- [A small saved call was refused because its promise settled while it waited](a-waiting-call-outgrew-its-frame.md)
 - [A stage that had completed could not be passed inside `together`](stage-in-a-block-is-released.md)
 - [A stalled disk let a new kernel start while its absent founder had a vote](slow-founder-opened-the-window.md)
 - [A statement of a constructor with no parameters ran before a migration](constructor-with-no-parameters.md)
+- [A step found a `Promise.failed` unsettled](a-failed-promise-read-as-unsettled.md)
+- [A step of the clocks that was long over stopped `now()` in a region that was left alone](old-clock-step-stopped-a-region.md)
 - [A step that got another program's new constant was used up](another-programs-new-constant.md)
 - [A step that touched many saved values ran each leader out of heap](steps-that-touch-many-values.md)
 - [A step that waited again after an upgrade failed on an older result](step-that-waited-again.md)
 - [A surviving vat answered `Abandoned`](survivor-answers-abandoned.md)
+- [A test of the web port never ended](a-test-that-never-ended.md)
 - [A timer that rang in a retiring kernel crashed its heir](timer-withdrawn-twice-after-a-merge.md)
+- [A token that could only deploy brought trusted code back](deployer-brought-trusted-code-back.md)
+- [A torn first checkpoint stopped a lone replica](torn-first-checkpoint.md)
+- [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
 - [A turn failed if it held one collection as two types](shared-as-a-wider-type.md)
 - [A turn in which many steps awaited the same promises ended two nodes](many-steps-awaited-many-promises.md)
 - [A turn saved state that no turn could read](saved-but-unreadable.md)
@@ -150,39 +194,59 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A vat's name led to the wrong object](wrong-first-object.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
 - [A watcher stayed for each result that was let go early](watchers-of-results-let-go.md)
+- [A web call that waited across an upgrade skipped its migration](waiting-web-call-skips-its-migration.md)
+- [A worker ran more calls at once than its limit](worker-ran-past-its-limit.md)
+- [A worker that released an argument failed other calls for good](worker-release-failed-other-calls.md)
+- [A worker's answer overtook the calls that its method had sent](answer-overtook-its-methods-calls.md)
 - [A wrapper hid a collection's order, bound and sharing](wrappers-hid-rules.md)
+- [A wrong `authority.pem` stopped a node's web port](wrong-authority-stopped-the-web-port.md)
 - [A wrong clock ended the refusal of lost keys](wrong-clock-freed-lost-keys.md)
 - [After 256 rounds of calls and steps, a call that never ran failed as `THREW`](forwarded-call-said-to-have-run.md)
+- [After `ServiceFull`, later calls on the same reference ran](service-full-left-gaps.md)
 - [After `abandon`, a cycle of promises could stay in the tables for good](stranded-watch-left-a-cycle.md)
 - [After `abandon`, a drain waited for a kernel that could not be retired](drain-chose-a-kernel-that-cannot-retire.md)
+- [After `abandon`, a saved call vanished and nobody was told](abandon-dropped-the-operators-watch.md)
+- [After `abandon`, an upgrade could be checked against nothing](upgrade-checked-against-nothing.md)
 - [After `override map`, the audit log lacked changes that were in force](changes-outlived-their-entries.md)
+- [After a component was removed, old records parked turns for good](removed-component-parked-turns.md)
 - [After a long outage, a cluster that carried its load never caught up](no-recovery-after-a-long-outage.md)
 - [After a repeat, a vat's call overtook the client's earlier ones](fork-overtook-a-stand-in.md)
+- [After a restart, `once` on a service said that a payment had not run](once-on-a-service-said-not-run.md)
 - [After a restart, a call overtook the repeated `once` before it](call-overtook-a-repeat.md)
+- [After a restore, a call that was on its way to a service got a new key](restored-call-got-a-new-key.md)
+- [After a restore, a service said that a call had not run](restored-service-said-not-run.md)
 - [After a rollback a feed dropped components, and parked its object](feed-after-rollback.md)
+- [After a rollback, a payment took on another's payee](row-inherited-a-component.md)
+- [After a rollback, a record lost a component on its way to a step](step-stripped-a-component.md)
 - [After a second `abandon`, frames went round two kernels for ever](frames-circled-after-a-second-loss.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](backlog-of-a-vat-that-left.md)
 - [After an exception's class was renamed, its earlier failures were not known](renamed-refusal.md)
+- [After an outage, one cut link froze the map](cut-link-froze-the-map.md)
 - [After an upgrade, `once` refused the retry of a request with a completed stage](older-key-refused-a-stage.md)
+- [After an upgrade, a retry of `once` said that a payment had not run](upgraded-retry-said-not-run.md)
 - [After any `abandon`, long loops failed with `PathTooLong` for good](long-paths-after-a-loss.md)
 - [An XML reader's features let a document read the node's files](xml-features-read-files.md)
+- [An `Optional` that a constructor's helper set was empty in old objects](optional-set-by-a-helper.md)
+- [An added component with a check made old records unreadable](added-component-with-a-check.md)
 - [An added field's value depended on when an object next had a turn](first-values.md)
 - [An added kernel needed an override if it lost a disk before its third founder had joined](absent-founder-looked-wiped.md)
 - [An assignment to a table's field was undone, and some values came back different](saves-that-did-not-last.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](effect-outlived-its-cause.md)
+- [An exception could be renamed with no mark, and a refund was missed](exception-renamed-with-no-mark.md)
+- [An exception in a worker's stage was final](failed-stage-was-final.md)
 - [An expired session's name is never freed](session-names-are-never-freed.md)
 - [An export hid a record's form](export-hides-forms.md)
 - [An export left out a call that an operator had retried](export-missed-a-retried-call.md)
+- [An export left out the calls that waited in a service](export-left-out-carried-calls.md)
 - [An idempotency key expired while its call still waited](key-expires-while-its-call-waits.md)
 - [An idle Java client did not list a refused call whose result it had ignored](idle-client-hid-a-refusal.md)
+- [An interrupted `token revoke` could not be repeated](revocation-could-not-be-repeated.md)
 - [An object that slept through a version got zero or null](sleeping-objects.md)
 - [An object that was passed before it was published did not outlive a later process](passed-before-published.md)
 - [An object took no call again, though nothing was parked](stalled-call-never-woken.md)
-- [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
-- [A kernel moved onto an abandoned node, which then drained for ever](a-kernel-moved-onto-an-abandoned-node.md)
-- [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [An object's broken reference to itself mended without `renew`](a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](migration-reads-zero.md)
+- [An old record had another value at each reading](component-filled-from-the-clock.md)
 - [An older key answered another request that had a completed stage or a set of alike items](older-key-answers-another-request.md)
 - [An older process took a named session from a newer one](slow-start-took-a-session-back.md)
 - [An override answered "done", and the kernel stayed down](override-did-not-resume.md)
@@ -193,14 +257,19 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An upgrade with a migration put null into old records](null-in-an-earlier-form.md)
 - [Answers to POSTs that nobody read could end a node](unread-answers-end-a-node.md)
 - [Any migration let a field that only the constructor sets start as zero](migration-left-a-field-unset.md)
+- [Any migration let a table that the constructor fills stay empty](new-table-stayed-empty.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
 - [Callbacks that waited for a full queue lost their order, and each got a thread](full-queue-reorders-callbacks.md)
+- [Callers that were each within the hard cap lost calls to a service](service-was-cut-from-itself.md)
 - [Calls behind a refused request failed with the wrong cause](calls-behind-a-refusal.md)
+- [Calls through the gateway could wait for each other for ever](javascript-calls-wait-for-each-other.md)
 - [Calls waited for objects that no process would take up](calls-wait-for-a-closed-client.md)
 - [Checkpoints that the second release wrote did not open](released-checkpoints-did-not-open.md)
 - [Confirmed calls were dropped as repeats, after old folders or a change of leader](new-calls-took-lost-numbers.md)
 - [Damage beside an empty disk asked for an override, though nothing could be lost](damage-beside-an-empty-disk.md)
+- [Diagnosis asked abandoned kernels, and cycles were then never collected](diagnosis-asked-abandoned-kernels.md)
 - [Does a call on `p.get()` come through the resolution?](resolution-first-and-plain-values.md)
+- [Draining a queue that its row no longer had failed the turn](harmless-drain-was-refused.md)
 - [Dropped references past the first 1,024 waited for an unrelated cut to heal](put-off-drops-waited-for-a-cut.md)
 - [Five limits that were weighed and left](bounds-that-stay-open.md)
 - [Founders that all started on empty folders founded a new, empty cluster](empty-folders-founded-a-new-cluster.md)
@@ -212,14 +281,20 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
 - [In two regions, the map could lose confirmed changes, and waited after a cut](map-in-two-regions-waits-after-a-cut.md)
 - [JavaScript's `resolve` was answered before it was saved](javascript-decision-unsaved.md)
+- [Keeping what rows and messages share changed deployed programs](rows-and-messages-lost-sharing.md)
 - [Kernels on empty folders were founded again at the first start after an upgrade](kernels-founded-again-at-an-upgrade.md)
 - [Kernels still moved onto nodes whose volumes were not mounted](moves-ended-on-wrong-folders.md)
 - [Keyed POSTs counted against no connection](keyed-posts-were-not-counted.md)
 - [Keyed requests got wrong answers around `abandon`](keys-after-abandon.md)
 - [Keys expired and timers fired just after a machine had slept](stale-time-after-sleep.md)
+- [Linked queues, generic arrays and ranges came back as something else](queues-arrays-and-ranges-changed.md)
 - [Loops that kept a result, forwarded a resolver or moved failed with `PathTooLong`](long-paths-of-unheld-promises.md)
+- [Moving a vat with a million waits for room ended its source](a-move-read-every-wait-for-room.md)
 - [Moving a vat with many overdue timers ended every leader of its target](moves-of-many-overdue-timers.md)
 - [Names and vats came apart during `abandon`](directory-during-abandon.md)
+- [One address that stalled in its replies held up a node's other services](stalled-replies-held-up-other-services.md)
+- [One call on a plain result hung its whole WebSocket session](call-on-a-plain-result-hangs-a-socket.md)
+- [One call through a long path ended every leader](a-long-path-read-every-stalled-step.md)
 - [One failed sync destroyed a lone replica](failed-manifest-sync.md)
 - [One frame at a gate stopped all retirement on its link](one-stuck-frame-stops-retirement.md)
 - [One huge POST failed its token's other POSTs](huge-post-ended-a-shared-session.md)
@@ -235,9 +310,12 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One vat's flood held up others in three shared queues](floods-in-shared-queues.md)
 - [One wrong clock expired keys, with one replica](wrong-clock-expired-keys.md)
 - [Overload reordered the calls that callbacks send](overload-reorders-callbacks.md)
+- [Posts tried only the first address of a host name](posts-tried-one-address.md)
 - [Programs and threads shared a library's classes, which were kept too long](libraries-shared-and-kept-too-much.md)
+- [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
 - [Releasing an argument broke a call that was already queued](release-broke-a-queued-call.md)
+- [Results that were passed with `vats.promise` were never forgotten](passed-promises-cut-a-session.md)
 - [Retirement stopped behind many stuck targets, or one relayed frame](many-stuck-targets.md)
 - [Retried failures ran out of order after a move](retries-out-of-order-after-move.md)
 - [Returning a failure as a reference undid the turn](failed-promise-as-a-reference.md)
@@ -245,7 +323,6 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Rows for objects whose maker was abandoned stayed for good](rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat waited for the next process](stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](long-steps-of-moves-and-merges.md)
-- [A cut read all of its vat's waits in one step](cut-read-all-waits.md)
 - [Some moves neither ended nor failed](moves-that-never-ended.md)
 - [Some results of another version were still misjudged](results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](views-that-look-like-owners.md)
@@ -253,21 +330,22 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The check for views could empty a static collection, and still missed some](check-for-views-emptied-a-constant.md)
 - [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
+- [The hash of a record with an enum in it changed at a restart](hashes-changed-at-a-restart.md)
 - [The last commits were lost with a damaged replica, though its log had them](damaged-replica-kept-the-last-commits.md)
 - [The only node of a second region could not be replaced](second-region-node-not-replaced.md)
 - [The oracle excused calls that no cut or loss had touched](oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](oracle-missed-what-a-step-carries.md)
 - [The random runs reported a lost result that was not lost](random-runs-trusted-a-deposed-leader.md)
-- [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [The result of a step that had run could say `NOT_RUN`](a-step-that-ran-said-not-run.md)
-- [A test of the web port never ended](a-test-that-never-ended.md)
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](keyed-retry-said-not-run.md)
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](retried-post-listed-a-missing-vat.md)
+- [The search for cycles ended the node that ran it](the-search-for-cycles-filled-the-heap.md)
 - [The search for views failed turns that had none, and missed some](search-for-views.md)
 - [The stricter checks refused sound upgrades and conversions](checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](upgrade-check-missed-code.md)
 - [The values of settled promises were counted nowhere](settled-values-uncounted.md)
+- [Three kinds of change to a row's copy were confirmed and dropped](changes-to-copies-were-excused.md)
 - [Timers whose times had passed fired in the order in which they were set](overdue-timers-out-of-order.md)
 - [Turns on several threads could together fill the heap](turns-together-fill-the-heap.md)
 - [Two intact replicas of three can need an override](second-failure-needs-an-operator.md)
@@ -275,44 +353,59 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two nodes whose dials crossed closed each other's connections without end](crossed-dials.md)
 - [Two processes under one node's name both voted, and commits were lost](two-processes-under-one-name.md)
 - [Two restores of one backup can give out the same ids](two-restores-repeat-ids.md)
+- [Two suspended machines of nine gave a stale time](sleepers-outvoted-the-cluster.md)
 - [Under `spread`, a kernel that was kept stayed in its heir's region](kept-kernel-stayed-abroad.md)
 - [Under `spread`, a lost region could not be given up](lost-region-never-retired.md)
 - [Under `spread`, a region could never be drained](spread-region-never-drained.md)
 - [Under `spread`, a region that was lost during a move within it could not be given up](region-lost-during-a-move.md)
+- [Under `spread`, losing the largest region stopped every vat that used time](small-regions-had-no-time.md)
 - [Unread answers of many tokens could fill a node's heap](each-token-had-an-answer-beyond-the-budget.md)
 - [Unused POST tickets outlasted keys and sessions](audit-counts-tickets.md)
 - [Vats moved while `abandon` repaired](moves-during-repairs.md)
 - [Web requests that waited filled a node's heap](waiting-web-requests-fill-the-heap.md)
 - [When a WebSocket ended, one call was skipped and the next ran](javascript-skipped-a-call.md)
+- [While a stream's reader was away, n links left n²/2 rows](a-stream-left-rows-by-the-square.md)
 - [While a vat moved, `failures`, `parked` and `vats` left it out](moving-vat-was-not-listed.md)
 - [While one slow vat had a long inbox, its whole kernel took in 1 MB a second](long-inbox-held-back-all-links.md)
+- [With a small heap, two calls stopped a service, and one answer ended every worker](large-values-stopped-a-service.md)
 - [With two regions, a copy that was not saved confirmed a change of the map](unsaved-copy-confirmed-a-change.md)
 - [Work that the second release left in flight stopped its kernel](released-rows-in-flight.md)
+- [`List.of()` was taken for an earlier copy of a row](empty-list-was-taken-for-a-copy.md)
 - [`PathTooLong` came from promises that nobody held](paths-of-promises-that-nobody-holds.md)
 - [`abandon --forget-keys` left no entry in the audit log](forgetting-keys-was-not-audited.md)
 - [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
+- [`abandon` ended a survivor that had many calls at its gate](abandon-read-the-whole-gate.md)
 - [`abandon` failed for ever if the loss caught a surviving kernel's merge](abandon-during-a-merge.md)
 - [`abandon` stopped with "another backup is under way", though none was](abandon-met-its-own-survey.md)
 - [`audit-log` lacked entries during a merge, and exited with 0](lists-during-a-merge.md)
 - [`break` on a move left a vat that nobody could end](break-reached-the-directory.md)
 - [`close()` returned although one-way calls were lost](close-hides-lost-sends.md)
-- [A closed client's empty session stayed for ten minutes](empty-session-stayed.md)
 - [`close()` returned normally although sends made after the session's end were lost](close-hid-late-sends.md)
 - [`failures --retry` gave a client the same call under another id](retry-changed-a-call-id.md)
 - [`failures --vat` left out the failures that a vat had returned](vat-filter-missed-returned-failures.md)
+- [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
+- [`node --check` passed folders that the node refuses](check-passed-a-refused-folder.md)
+- [`nodes replace` made a drain that `drain` refuses](replace-took-a-member.md)
+- [`once` gave a request the result of another that differed in the client's own promise](own-promise-hid-another-request.md)
+- [`once` on a vat waited for a directory that was cut off](once-waited-for-the-directory.md)
+- [`once` refused a retry that had an equal map of another class](equal-map-refused-a-retry.md)
 - [`once` refused a retry that passed an object which was published later](publish-refused-a-retry.md)
 - [`once` refused a true retry if a set's items had two references each](set-order-refused-a-retry.md)
 - [`once` refused a true retry if a stage that it passed completed at another moment](stage-timing-refused-a-retry.md)
 - [`once` refused a true retry if the crash had broken a promise that the first attempt passed](crash-made-a-retry-differ.md)
 - [`once` refused the same block if it made a promise of the same completion stage](one-stage-refused-a-retry.md)
 - [`once` refused the very same request after a garbage collection](collection-refused-a-retry.md)
+- [`override` stopped at the first refusal, and said "done" before it knew](override-could-not-be-repeated.md)
 - [`placement region` never ended after a region was lost, and could stop a kernel](gathering-after-a-lost-region.md)
 - [`saved()` completed although another thread's one-way send had been refused](saved-missed-another-thread.md)
 - [`saved()` completed for a request whose key had been used for another](saved-hid-a-reused-key.md)
+- [`services set` did not reach a call that rested between attempts](policy-missed-resting-calls.md)
 - [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 - [`status` said healthy while a link was dead](status-misses-a-dead-link.md)
+- [`status` said that a replica had restarted when it had not](status-invented-a-restart.md)
 - [`succeeded()` read the value, and could answer wrongly](succeeded-read-the-value.md)
 - [`token create` deleted the secret of a token that it had made](unconfirmed-token-lost-its-secret.md)
+- [`token create` deleted the secret while it could not know whether the token was made](unanswered-token-lost-its-secret.md)
 - [`token list` gave an old list with no warning](old-token-list.md)
 - [`vats move` gave up on a move that was going well](long-handover-looked-stuck.md)
 - [`whenCut` never ran if its reference had been a promise, or its object had moved](wait-for-a-cut-lost-its-reference.md)
