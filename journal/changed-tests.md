@@ -670,3 +670,22 @@ A model that made none of these changes read those from 7c2ede78 to 5e10527b. Mo
 | Those runs' operator also overrides before `abandon` | **More lenient** about waits. It overrides a surviving group that waits for a lost node, without checking that the wait is a documented one. Loss is judged as before. Of the 540 runs, 17 needed an override, before `abandon` or after |
 | `ManyReferencesIT`, changed later in 1637da7d, tries 10 rounds and not 30, and is skipped if its node lives | **Weaker.** Chance can no longer fail the build, but neither does a fix of its bug. The known issue says so |
 | The outside record of an upgrade waits for the kernels before its new clients connect | It allows 120 s, where a client allowed 30. The changelog has that step, and needing an override there is still a violation |
+
+## Changes that came with the fixes of 0.5.0
+
+Each verdict is that of a reader who did not write the change.
+
+| Change | Verdict |
+|---|---|
+| `ClocksTest`'s single replica waits for its region or most nodes. `ClocksAcrossMovesTest` starts its fast region cut off | Right for the new rule, and as strict |
+| `MembershipTest` restarts nodes in turn without the map, and not together | **Weaker**, since the old form demanded service from unchecked folders |
+| `OverriddenPastTest` demands the wait and then overrides, and begins its 200 ms just after a check-in | Right. It no longer checks which replica leads |
+| The scenarios' `Stage` has the map on the director's node | **Narrower**: no held route cuts an actor from the map |
+| `BusyClusterTest` has three nodes in each region. With two it held 3,221 frames, against a limit of 3,000 | **Weaker.** Two nodes that are cut off now stop their timers, which `FewWitnessesTest` shows |
+| `OnceTest` and `SavedReplicasTest` demand `UNKNOWN` where a first result was guessed | Exact, but less is promised |
+| `OwnObjectsTest`'s object that is published after `once` is expected to fail | **Weaker.** It is a known issue |
+| A keyed POST that is too large gets 413. A JavaScript error's type is its name. JSON is not rounded | Right: the old forms demanded the bugs |
+| `OutdatedCopiesTest` refuses the emptying of a second copy | Fair. A harmless drain has since been added |
+| `FirstValuesTest`, `SleepingObjectsTest`, `VersionsTest` and `RegistryTest` demand a refusal, and then vouch | Stricter |
+| `UnboundedStorageTest` retries as an operator. `DemoIT` knows nodes by their handles. `CostlyCallTest`, `SavedValuesTest`, `FirstReleaseOrdersTest` | As strict |
+| `KeeperTest`'s stub answers a question about the version | Its demands are the same, but it cannot see a question that is lost |

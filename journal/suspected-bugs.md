@@ -2,21 +2,31 @@
 
 Each was found by reading, or seen once and not explained. None has a test. Those that have one are the [known issues](../docs/known-issues.md).
 
+## Could lose data or answer wrongly
+
+| Where | What |
+|---|---|
+| Workers | An answer does not wait for a `once` that its method sent, and that is still held for a promise. A crash could lose that call. |
+| Restores | A call to an unnamed session's object fails as `NOT_RUN`, though the old cluster may have delivered it after the backup. |
+| Old folders | A proof from a newer map covers only the kernels that it places on a node. So it could clear an old folder's lone replica that has since moved away, until that map arrives. |
+| Lost maps | A node may return with the files of a lost kernel whose number is in use again, or with a map that had raised the cluster's version. |
+| Keys | Fingerprints ignore the order of a map's entries, which a vat can see. |
+
 ## Could stop, wait or leak
 
 | Where | What |
 |---|---|
-| Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. One turn just within the limit on copies took 38 s to deliver on a busy machine, and its kernel changed leader. |
-| Upgrades | A cluster that went from the second release to the third while a moved vat had a backlog [may still count it](bugs/backlog-left-behind-by-a-move.md). |
-| Logs | The soak [fails its check of the whole disk](soak.md), at 12 to 14% where 10 is allowed. No log passed 65 MiB and no segment outlived 20 minutes, but no longer run has shown that their total levels off. |
-| Forced stops | Three hangs and one crash of the JVM while they were built were never explained. The sweep of the JDK's methods is incomplete. |
-| Scale | Chains that stayed slow on 24 nodes were not run again. On 600, [some stay slow after a cut](six-hundred-machines.md#a-region-cut-off-for-30-s) and were not traced, the balancer copies needlessly, and `abandon` was never run on a large cluster. With 700 ms between regions, one chain took 21 delays in place of 12. Of 600 more on starved cores, the worst took 13.4. |
+| Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. [Some other scans](bounded-steps.md) may lack a bound. |
+| Clocks | Dead members still count among the clocks that are needed. Two dead nodes of four would stop `now()` while kernels commit, and one dead node beside one wrong clock would stop a start. |
+| Compaction | A node that is killed during one may keep its disk full. |
+| `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 
-## Misleading messages
+## Misleading reports
 
 | Where | What |
 |---|---|
-| `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Probably the kernel with the vat's name had none, and the time ran out meanwhile. |
+| The audit log | It has no entry for `cycles --collect`, `init` or `vats create`. |
+| `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Crashing or pausing the kernel with the vat's name at ten moments did not repeat it. |
 
 ## Settled
 
