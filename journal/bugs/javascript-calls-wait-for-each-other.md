@@ -1,4 +1,4 @@
-# Calls through the gateway could wait for each other for ever
+# Calls through the gateway can wait for each other for ever
 
 Found by: an independent test of the clients and the web port.
 
@@ -6,8 +6,6 @@ Found by: an independent test of the clients and the web port.
 
 **Cause.** The gateway replaces a promise by its value, and must keep E-order meanwhile. It cannot see what a promise depends on inside the vats.
 
-**Fix.** A session ends with `ConnectionCut` once a call has held another back for 60 seconds with nothing before it moving. Failing only the waiting call was rejected: a long failover would then drop one call and run later ones. Letting the held call pass would break the order.
+**Not fixed.** Ending a session once a call had held another back for 60 seconds was tried and undone. An independent test showed that it cut every call of a session whose argument was merely slow, and the gateway cannot tell that from a cycle. Failing only the waiting call would let a long failover drop one call and run later ones. Letting the held call pass would break the order.
 
-**Cost.** A session is also cut if such an argument is merely that slow. A wait that holds nothing back has no limit.
-
-**Tests.** `later-argument.test.js`.
+**Tests.** `GatewayIT.aCallWhoseArgumentWaitsFor*`, which are expected to fail.

@@ -1,23 +1,28 @@
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { RpcTarget } from "capnweb";
-import { failure, Recorder, session } from "./cluster.js";
+import { Recorder, session } from "./cluster.js";
 
-// Each waits for the node's minute, so they run together.
-describe("a session is cut, and the calls that it held back never run,", { concurrency: true }, () => {
-  test("if an argument waits for a later call on the same reference", async (t) => {
-    const root = session(t).lookup("play-0");
-    const play = await root.fresh();
-    await root.put("held back", play);
+// These show an open bug, so GatewayIT runs one at a time, and expects it to fail.
+const ring = process.env.RING;
+
+/** @param {unknown} call */
+async function isAnswered(call) {
+  const answered = Promise.allSettled([call]).then(() => "answered");
+  assert.equal(await Promise.race([answered, sleep(2000, "still waiting")]), "answered");
+}
+
+if (ring === "call") {
+  test("a call whose argument waits for a later call on the same reference gets an answer", async (t) => {
+    const play = await session(t).lookup("play-0").fresh();
     const added = play.add(play.held());
     play.settle(1);
-    play.add(2);
 
-    assert.match((await failure(added)).message, /held back later ones/);
-    assert.deepEqual(await session(t).lookup("play-0").get("held back").items(), []);
+    await isAnswered(added);
   });
-
-  test("if it waits for a callback's answer that passes that reference", async (t) => {
+} else if (ring === "answer") {
+  test("so does one that waits for a callback's answer that passes that reference", async (t) => {
     const root = session(t).lookup("play-0");
     const play = await root.fresh();
     class Picker extends RpcTarget {
@@ -25,20 +30,16 @@ describe("a session is cut, and the calls that it held back never run,", { concu
         return play.dup();
       }
     }
-    const added = play.add(root.nextOf(new Picker()).name());
 
-    assert.match((await failure(added)).message, /held back later ones/);
+    await isAnswered(play.add(root.nextOf(new Picker()).name()));
   });
-
-  test("if an argument for its own object waits for another call to that", async (t) => {
+} else {
+  test("so does a call to JavaScript whose argument waits for another call to that object", async (t) => {
     const root = session(t).lookup("play-0");
     const play = await root.fresh();
-    const recorder = new Recorder();
-    const own = await play.echo(recorder);
+    const own = await play.echo(new Recorder());
     await play.tellHeldThen(own, 1);
-    const settled = play.settle(root.tell(own, 2));
 
-    assert.match((await failure(settled)).message, /held back later ones/);
-    assert.deepEqual(recorder.seen, []);
+    await isAnswered(play.settle(root.tell(own, 2)));
   });
-});
+}

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { keyedPost, session, token, webs } from "./cluster.js";
+import { failure, keyedPost, session, token, webs } from "./cluster.js";
 
 /** @param {string[]} words */
 async function vatline(...words) {
@@ -21,11 +21,23 @@ test("euros that wait across a migration to cents are converted, and later cents
   const early = bank.whenOpen().cents({ amount: 5 });
   const quote = bank.same({ amount: 5 });
   await bank.cents(quote);
+  const passed = bank.whenOpen().cents(quote);
+  await bank.keepFive(bank);
+  await vats.saved();
+  const other = session(t);
+  const branch = await other.lookup("bank");
+  const held = [branch.centsAt({ amount: 5 }, branch.whenOpen()), branch.cents({ amount: 5 })];
+  await other.lookup("bank");
 
   await vatline("upgrade", String(process.env.NEXT_JAR), "--name", "bank");
   bank.open();
 
   assert.deepEqual(await (await keyedPost("early", call)).json(), { result: 500 });
-  assert.deepEqual(await Promise.all([early, bank.cents(quote), bank.cents({ amount: 500 })]), [500, 500, 500]);
+  assert.deepEqual(await Promise.all([early, passed, bank.cents({ amount: 500 })]), [500, 500, 500]);
+  assert.deepEqual(await Promise.all(held), [500, 500]);
+  assert.match((await failure(bank.cents(quote))).message, /may be form 1 of Money/);
+  assert.equal(await bank.cents(bank.quote()), 500);
+  assert.equal(await bank.ofQuote(bank.same({ amount: 500 })), 500);
+  assert.match((await failure(bank.limit(bank.quote()))).message, /lacks the component "limit"/);
   assert.equal(await vatline("call", "bank", "cents", '{"amount": 500}'), "500");
 });

@@ -67,6 +67,9 @@ final class Copies {
             default -> new LinkedHashMap<>();
         };
         map.forEach((key, value) -> copy.put(of(key), of(value)));
+        if (copy instanceof PlainRecord plain) {
+            plain.noteOriginal();
+        }
         return copy;
     }
 

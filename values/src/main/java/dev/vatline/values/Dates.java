@@ -11,40 +11,64 @@ import java.util.TreeMap;
 final class Dates {
     static final long NONE = 0;
 
-    private final NavigableMap<Integer, Long> fromOffset = new TreeMap<>();
+    /** A map's fields were written at one or more times in this, which includes its ends. */
+    record Span(long fromMillis, long toMillis) {
+        static final Span ANY = new Span(0, Long.MAX_VALUE);
+
+        static Span of(long fromMillis, long toMillis) {
+            return toMillis == NONE ? ANY : new Span(Math.min(fromMillis, toMillis), toMillis);
+        }
+
+        Span orLater() {
+            return new Span(fromMillis, Long.MAX_VALUE);
+        }
+    }
+
+    private final NavigableMap<Integer, Span> fromOffset = new TreeMap<>();
 
     static Dates of(CborReader value) {
         Dates dates = new Dates();
         CborReader in = value.atDates();
         while (in != null && in.next() != ItemKind.END) {
-            int offset = (int) in.longValue();
-            if (in.token() != ItemKind.WHOLE
-                    || in.next() != ItemKind.WHOLE
-                    || dates.fromOffset.size() > Cbor.MAX_ITEMS) {
-                throw Cbor.malformed("a value's dates are not pairs of numbers");
+            if (in.token() != ItemKind.WHOLE || dates.fromOffset.size() > Cbor.MAX_ITEMS) {
+                throw malformed();
             }
-            dates.fromOffset.put(offset, in.longValue());
+            int offset = (int) in.longValue();
+            long fromMillis = nextNumber(in);
+            dates.fromOffset.put(offset, new Span(fromMillis, fromMillis + nextNumber(in)));
         }
         return dates;
     }
 
-    long at(int offset) {
-        Map.Entry<Integer, Long> date = fromOffset.floorEntry(offset);
-        return date == null ? NONE : date.getValue();
+    private static long nextNumber(CborReader in) {
+        if (in.next() != ItemKind.WHOLE) {
+            throw malformed();
+        }
+        return in.longValue();
+    }
+
+    private static RuntimeException malformed() {
+        return Cbor.malformed("a value's dates are not triples of numbers");
+    }
+
+    Span at(int offset) {
+        Map.Entry<Integer, Span> date = fromOffset.floorEntry(offset);
+        return date == null ? Span.ANY : date.getValue();
     }
 
     /** Offsets must rise. */
-    void note(int offset, long dateMillis) {
-        if (at(offset) != dateMillis) {
-            fromOffset.put(offset, dateMillis);
+    void note(int offset, Span date) {
+        if (!at(offset).equals(date)) {
+            fromOffset.put(offset, date);
         }
     }
 
     void write(CborWriter out) {
-        out.head(Cbor.LIST, 2L * fromOffset.size());
-        fromOffset.forEach((offset, dateMillis) -> {
+        out.head(Cbor.LIST, 3L * fromOffset.size());
+        fromOffset.forEach((offset, date) -> {
             out.number(offset.longValue());
-            out.number(dateMillis.longValue());
+            out.number(date.fromMillis());
+            out.number(date.toMillis() - date.fromMillis());
         });
     }
 }

@@ -26,7 +26,7 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
         PlainRecord plain = isPlainData() && in.isFields() ? PlainRecord.at(in) : null;
         if (plain != null) {
             var _ = fill(plain, in);
-            plain.noteComponents();
+            plain.noteOriginal();
             return plain;
         }
         int tag = in.cbor().tag();

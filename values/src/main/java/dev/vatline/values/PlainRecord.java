@@ -1,64 +1,149 @@
 package dev.vatline.values;
 
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fields that were read without their type. They remember the form of the record that wrote them, or else when JSON spelt
- * them out, so that whoever reads them as a record at last can still migrate them.
+ * them out, so that whoever reads them as a record at last can still migrate them. An edit may have been made for any later
+ * form, so after one they remember only how old they are at most.
  */
 @SuppressWarnings("serial")
 public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable Object> {
     private static final int SPELT_OUT = 0;
 
     private final int form;
-    private final long dateMillis;
+    private final Dates.Span date;
 
-    /** The record's own. With others it is no longer in that form. */
-    private @Nullable Object[] components = {};
+    /** What it held when it was read. Null while it is being filled. */
+    private @Nullable List<@Nullable Object> original;
 
-    private PlainRecord(int form, long dateMillis) {
+    /** Setting a field is an edit even if its value stays the same, since its meaning may not. */
+    private boolean wasSet;
+
+    private PlainRecord(int form, Dates.Span date) {
         this.form = form;
-        this.dateMillis = dateMillis;
+        this.date = date;
     }
 
     /** An empty one for JSON that comes at this time of the cluster's. */
     public static PlainRecord speltOutAt(long dateMillis) {
-        return new PlainRecord(SPELT_OUT, dateMillis);
+        return speltOutBetween(dateMillis, dateMillis);
+    }
+
+    /** An empty one for fields that may be meant for any version that ran between these times. */
+    public static PlainRecord speltOutBetween(long fromMillis, long toMillis) {
+        return new PlainRecord(SPELT_OUT, Dates.Span.of(fromMillis, toMillis));
     }
 
     /** An empty one for the fields that have just started. Null if there is nothing to remember of them. */
     static @Nullable PlainRecord at(ValueReader in) {
         if (!in.cbor().isCounted()) {
-            return new PlainRecord(in.form(), Dates.NONE);
+            return new PlainRecord(in.form(), Dates.Span.ANY);
         }
-        return in.dateMillis() == Dates.NONE ? null : speltOutAt(in.dateMillis());
+        return in.date().equals(Dates.Span.ANY) ? null : new PlainRecord(SPELT_OUT, in.date());
     }
 
     /** An empty map for a copy of this one. */
     public PlainRecord emptied() {
-        PlainRecord copy = new PlainRecord(form, dateMillis);
-        copy.components = components;
-        return copy;
+        return isEdited() ? new PlainRecord(SPELT_OUT, date.orLater()) : new PlainRecord(form, date);
     }
 
-    /** Follows the reading of its last field. */
-    void noteComponents() {
-        if (form != SPELT_OUT) {
-            components = keySet().toArray();
-        }
+    public boolean isDated() {
+        return !date.equals(Dates.Span.ANY);
+    }
+
+    @Override
+    public @Nullable Object put(@Nullable Object name, @Nullable Object field) {
+        wasSet = true;
+        return super.put(name, field);
+    }
+
+    @Override
+    public void putAll(Map<? extends @Nullable Object, ? extends @Nullable Object> fields) {
+        wasSet |= !fields.isEmpty();
+        super.putAll(fields);
+    }
+
+    @Override
+    public @Nullable Object replace(@Nullable Object name, @Nullable Object field) {
+        wasSet |= containsKey(name);
+        return super.replace(name, field);
+    }
+
+    /** Follows the filling of its last field. */
+    void noteOriginal() {
+        original = contents();
+        wasSet = false;
     }
 
     boolean isInItsForm() {
-        return form != SPELT_OUT && size() == components.length && keySet().containsAll(Arrays.asList(components));
+        return form != SPELT_OUT && !isEdited();
     }
 
     int form() {
         return form;
     }
 
-    long dateMillis() {
-        return dateMillis;
+    Dates.Span date() {
+        return isEdited() ? date.orLater() : date;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isEdited() {
+        List<@Nullable Object> before = original;
+        if (before == null) {
+            return false;
+        }
+        if (wasSet) {
+            return true;
+        }
+        List<@Nullable Object> now = new ArrayList<>(before.size());
+        addParts(this, now);
+        // Only original parts are opened, so one that has come to contain itself ends this too.
+        for (int i = 0; i < now.size(); i++) {
+            Object part = now.get(i);
+            if (i == before.size()
+                    || !(part instanceof ByteBuffer ? part.equals(before.get(i)) : part == before.get(i))) {
+                return true;
+            } else if (!(part instanceof PlainRecord inner)) {
+                addParts(part, now);
+            } else if (inner.isEdited()) {
+                return true;
+            }
+        }
+        return now.size() != before.size();
+    }
+
+    /** All that is in it, apart from what is in other plain records, which know their own. */
+    private List<@Nullable Object> contents() {
+        List<@Nullable Object> parts = new ArrayList<>(2 * size() + 1);
+        addParts(this, parts);
+        for (int i = 0; i < parts.size(); i++) {
+            if (!(parts.get(i) instanceof PlainRecord)) {
+                addParts(parts.get(i), parts);
+            }
+        }
+        return parts;
+    }
+
+    private static void addParts(@Nullable Object value, List<@Nullable Object> parts) {
+        if (value instanceof Map<?, ?> fields) {
+            fields.forEach((name, field) -> {
+                parts.add(name);
+                parts.add(field);
+            });
+            parts.add(ItemKind.END);
+        } else if (value instanceof Collection<?> items) {
+            parts.addAll(items);
+            parts.add(ItemKind.END);
+        } else if (value instanceof byte[] data) {
+            parts.add(ByteBuffer.wrap(data.clone()));
+        }
     }
 }

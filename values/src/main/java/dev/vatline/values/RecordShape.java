@@ -162,17 +162,27 @@ public final class RecordShape implements Shape {
 
     /** The earlier form that a map was spelt out for. Null if it can only be meant for the present one. */
     private @Nullable EarlierForm meantForm(ValueReader in) {
-        for (EarlierForm earlier : in.earlierForms(type)) {
-            if (in.dateMillis() == Dates.NONE) {
-                if (earlier.form() != record.form() && earlier.fits(in.cbor().fieldNames())) {
-                    throw ValueException.wrongType("this map may be form " + earlier.form() + " of " + describe()
-                            + ", and nothing says whether it is: pass on the record itself, and no copy of its fields");
-                }
-            } else if (in.dateMillis() < earlier.untilMillis()) {
-                return earlier.fits(in.cbor().fieldNames()) ? earlier : null;
+        List<EarlierForm> history = in.earlierForms(type);
+        if (history.isEmpty() || in.date().fromMillis() >= history.getLast().untilMillis()) {
+            return null;
+        }
+        Dates.Span date = in.date();
+        Set<String> keys = in.cbor().fieldNames();
+        EarlierForm latest = history.stream()
+                .filter(earlier -> date.toMillis() < earlier.untilMillis())
+                .findFirst()
+                .filter(earlier -> earlier.fits(keys))
+                .orElse(null);
+        int form = latest == null ? record.form() : latest.form();
+        for (EarlierForm earlier : history) {
+            boolean endedMeanwhile =
+                    date.fromMillis() < earlier.untilMillis() && earlier.untilMillis() <= date.toMillis();
+            if (endedMeanwhile && earlier.form() != form && earlier.fits(keys)) {
+                throw ValueException.wrongType("this map may be form " + earlier.form() + " of " + describe()
+                        + ", and nothing says whether it is: pass on the record itself, and no copy of its fields");
             }
         }
-        return null;
+        return latest;
     }
 
     private Object readForm(ValueReader in, int form) {

@@ -223,7 +223,7 @@ public final class RoundTrip {
             throw ValueException.unsupported("this " + type.getName()
                     + " would come back as a plain collection, without any rules of its own: copy it to an ArrayList,"
                     + " a LinkedHashSet or a LinkedHashMap");
-        } else if (isMutable && HAS_RULES.get(type)) {
+        } else if (isMutable && type != PlainRecord.class && HAS_RULES.get(type)) {
             throw ValueException.unsupported("this " + type.getName()
                     + " would come back as a plain collection, without the methods that it overrides");
         } else if (Views.unwrapped(collection) instanceof LinkedHashMap<?, ?> linked && Views.isInAccessOrder(linked)) {

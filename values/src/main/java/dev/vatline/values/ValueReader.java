@@ -100,8 +100,8 @@ public final class ValueReader {
         return Math.max(1, in.tag() - Cbor.FORM_TAG);
     }
 
-    /** When the map that has just started was spelt out, or {@link Dates#NONE}. */
-    long dateMillis() {
+    /** When the map that has just started was spelt out. */
+    Dates.Span date() {
         dates = dates == null ? Dates.of(in) : dates;
         return dates.at(in.start());
     }

@@ -169,7 +169,7 @@ public final class ValueWriter {
     public void field(Unknown field) {
         out.text(field.name());
         if (dates != null) {
-            dates.note(out.size(), Dates.NONE);
+            dates.note(out.size(), Dates.Span.ANY);
         }
         CborReader in = new CborReader(field.value().bytes());
         in.next();
@@ -283,10 +283,10 @@ public final class ValueWriter {
 
     private void noteDate(Map<?, ?> map) {
         ownDateMillis = ownDateMillis == Dates.NONE ? scope.dateOfMapsMillis() : ownDateMillis;
-        long dateMillis = map instanceof PlainRecord plain ? plain.dateMillis() : ownDateMillis;
-        if (dates != null || dateMillis != Dates.NONE) {
+        Dates.Span date = map instanceof PlainRecord plain ? plain.date() : Dates.Span.of(ownDateMillis, ownDateMillis);
+        if (dates != null || !date.equals(Dates.Span.ANY)) {
             dates = dates == null ? new Dates() : dates;
-            dates.note(out.size(), dateMillis);
+            dates.note(out.size(), date);
         }
     }
 

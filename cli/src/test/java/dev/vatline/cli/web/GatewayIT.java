@@ -51,8 +51,23 @@ class GatewayIT {
     }
 
     @Test
+    @ExpectedToFail(value = "later calls on its reference wait behind it", withExceptions = AssertionError.class)
     void aCallWhoseArgumentWaitsForALaterCallIsAnswered() throws Exception {
-        Scripts.run(cluster, "gateway/later-argument.test.js");
+        Scripts.run(cluster, "gateway/later-argument.test.js", Map.of("RING", "call"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an answer that passes its reference waits behind it",
+            withExceptions = AssertionError.class)
+    void aCallWhoseArgumentWaitsForACallbackIsAnswered() throws Exception {
+        Scripts.run(cluster, "gateway/later-argument.test.js", Map.of("RING", "answer"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "later calls to a JavaScript object wait behind it", withExceptions = AssertionError.class)
+    void aCallWhoseArgumentWaitsForAnotherToJavaScriptIsAnswered() throws Exception {
+        Scripts.run(cluster, "gateway/later-argument.test.js", Map.of("RING", "object"));
     }
 
     @Test

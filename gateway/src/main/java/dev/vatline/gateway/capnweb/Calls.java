@@ -31,6 +31,7 @@ final class Calls {
     }
 
     void push(@Nullable Object json, Slot result) {
+        result.askedMillis = slots.nowMillis();
         var reading = new MessageReader(slots, guests);
         try {
             if (json instanceof List<?> form && form.size() == 4 && "pipeline".equals(form.getFirst())) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * side and its memory all have room, so a caller who is too fast is slowed by TCP. Its loop owns it.
  */
 final class Conversation {
-    /** How long it may have no room, or hold a call back, with nothing moving, before it is cut. */
+    /** How long it may have no room, with nothing moving, before it is cut. */
     private static final int STUCK_SECONDS = 60;
 
     /** Then other conversations get a turn. */
@@ -82,11 +82,6 @@ final class Conversation {
             stuckSeconds = 0;
         } else if (++stuckSeconds >= STUCK_SECONDS) {
             cut("too many of this session's calls have had no result for " + STUCK_SECONDS + " seconds");
-        }
-        // Only the vats know whether it is a cycle. Failing one call would let later ones run without it.
-        if (Math.max(dispatcher.tick(), guests.tick()) >= STUCK_SECONDS) {
-            cut("a call has held back later ones for " + STUCK_SECONDS + " seconds, while it waits for an argument"
-                    + " that may depend on them: wait for that value before you pass it");
         }
         work();
     }

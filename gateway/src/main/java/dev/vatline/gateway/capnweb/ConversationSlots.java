@@ -303,4 +303,9 @@ final class ConversationSlots {
         share.add(bytes - slot.chargedBytes);
         slot.chargedBytes = bytes;
     }
+
+    /** The cluster's time. */
+    long nowMillis() {
+        return relay.scope().dateOfMapsMillis();
+    }
 }

@@ -57,9 +57,6 @@ final class Dispatcher {
         /** The promises that its target is a field of, while that is not known. */
         List<NameHandle> holders = List.of();
 
-        /** How long it has been ready, with none of the calls that wait before it going. */
-        int heldSeconds;
-
         boolean hasTarget;
         boolean hasValues;
         boolean awaitsTarget;
@@ -138,15 +135,6 @@ final class Dispatcher {
         stopsAtRefusal = true;
     }
 
-    /** Comes about once a second. Returns the most seconds for which an earlier call has held back one that is ready. */
-    int tick() {
-        int most = 0;
-        for (Step step : waiting) {
-            most = Math.max(most, step.hasTarget && step.hasValues ? ++step.heldSeconds : 0);
-        }
-        return most;
-    }
-
     boolean isFull() {
         return waiting.size() >= MOST_WAITING || (waiting.size() > 1 && waitingBytes > share.limitBytes() / 4);
     }
@@ -192,11 +180,9 @@ final class Dispatcher {
         Set<NameHandle> blocked = new HashSet<>();
         List<Runnable> due = new ArrayList<>();
         Step lastKept = null;
-        boolean hasMoved = false;
         for (Step step : List.copyOf(waiting)) {
             if (attempt(step, blocked)) {
                 waiting.remove(step);
-                hasMoved = true;
                 count(-step.arguments.bytes());
                 List<Runnable> tasks = barriers.remove(step);
                 if (tasks != null) {
@@ -204,7 +190,6 @@ final class Dispatcher {
                 }
             } else {
                 lastKept = step;
-                step.heldSeconds = hasMoved ? 0 : step.heldSeconds;
                 blocked.addAll(step.holders);
                 NameHandle target = References.handleOf(step.target);
                 if (target != null) {

@@ -8,6 +8,7 @@ import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.PlainRecord;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
@@ -52,6 +53,9 @@ final class Evaluation {
 
     private long unfoldedItems;
     private long readItems;
+
+    /** Of the result whose parts are being read. No result has a path inside it, so that is the last one located. */
+    private long askedMillis;
 
     /** @param passesPromises whether the value goes to the cluster, which can take a promise in place of its value */
     Evaluation(Relay relay, boolean passesPromises) {
@@ -184,13 +188,22 @@ final class Evaluation {
         }
         if (value instanceof Map<?, ?> fields) {
             unfold(fields.size());
-            return JsonValues.eachField(fields, field -> inner(field, depth));
+            PlainRecord json = asJson(fields);
+            fields.forEach((name, field) -> json.put(name, inner(field, depth)));
+            return json;
         }
         NameHandle handle = References.handleOf(value);
         if (handle != null && passesPromises) {
             references.add(handle);
         }
         return value;
+    }
+
+    /** An empty map for these fields. A record's form is dropped, since JavaScript may pass it for a record of another class. */
+    private PlainRecord asJson(Map<?, ?> fields) {
+        return fields instanceof PlainRecord plain && plain.isDated()
+                ? plain.emptied()
+                : PlainRecord.speltOutBetween(askedMillis, relay.scope().dateOfMapsMillis());
     }
 
     /** The call that returned the whole did run, whatever became of a promise inside it. */
@@ -216,6 +229,7 @@ final class Evaluation {
             return expression;
         }
         read(1L + steps.size());
+        askedMillis = slot.askedMillis;
         Object value = switch (slot.state) {
             case Slot.Undecided _ -> await(slot, slot::whenDecided);
             case Slot.Holding(NameHandle handle) -> reference(handle);

@@ -13,11 +13,9 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,6 @@ final class Guests {
 
     /** What JavaScript has yet to decide: our calls under positive ids, and its promises under negative ones. */
     private final Map<Long, Slot> undecided = new HashMap<>();
-
-    /** The objects that have a call waiting behind another. */
-    private final Set<Guest> queueing = new HashSet<>();
 
     private long lastCall;
 
@@ -80,17 +75,6 @@ final class Guests {
     /** Whether JavaScript has yet to answer a call, or to decide a promise of its own. */
     boolean isOwedAnswers() {
         return !undecided.isEmpty();
-    }
-
-    /** Comes about once a second. Returns the most seconds for which one call to an object has held back others. */
-    int tick() {
-        queueing.removeIf(guest -> guest.calls.size() < 2);
-        int most = 0;
-        for (Guest guest : queueing) {
-            guest.heldSeconds = outlet.isBackedUp() ? 0 : guest.heldSeconds + 1;
-            most = Math.max(most, guest.heldSeconds);
-        }
-        return most;
     }
 
     void dismiss(long id) {
@@ -150,7 +134,6 @@ final class Guests {
         private final long id;
         private final Queue<Call> calls = new ArrayDeque<>(1);
         private boolean isCollected;
-        private int heldSeconds;
 
         Guest(long id) {
             this.id = id;
@@ -161,8 +144,6 @@ final class Guests {
             calls.add(new Call(message, answer));
             if (calls.size() == 1) {
                 next();
-            } else {
-                queueing.add(this);
             }
         }
 
@@ -241,7 +222,6 @@ final class Guests {
 
         /** The call stays first until then, so that a long queue needs no deep stack and a new call does not pass. */
         private void done() {
-            heldSeconds = 0;
             if (calls.size() == 1) {
                 calls.remove();
                 next();

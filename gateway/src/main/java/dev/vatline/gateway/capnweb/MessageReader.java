@@ -2,6 +2,7 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.values.PlainRecord;
 import dev.vatline.values.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -111,13 +112,20 @@ final class MessageReader {
             when wrapper.size() == 1 && wrapper.getFirst() instanceof List<?> items -> items(items);
             case List<?> form when !form.isEmpty() && form.getFirst() instanceof String tag -> tagged(tag, form);
             case List<?> other -> throw malformed(other);
-            case Map<?, ?> fields -> JsonValues.eachField(fields, this::value);
+            case Map<?, ?> fields -> dated(fields);
             // JavaScript has already rounded it, so no whole type may take it for exact.
             case Long number
             when number > Writing.SAFE_INTEGER || number < -Writing.SAFE_INTEGER -> BigDecimal.valueOf(number);
             case BigInteger number -> new BigDecimal(number);
             case null, default -> json;
         };
+    }
+
+    /** It is dated now, since its call may wait here across an upgrade. */
+    private PlainRecord dated(Map<?, ?> fields) {
+        PlainRecord dated = PlainRecord.speltOutAt(slots.nowMillis());
+        fields.forEach((name, field) -> dated.put(name, value(field)));
+        return dated;
     }
 
     /** Reads a value that will not be used, since the other side keeps what it exported in it until that is released. */

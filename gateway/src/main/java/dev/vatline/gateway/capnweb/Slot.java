@@ -40,6 +40,9 @@ final class Slot {
     int uses = 1;
     long chargedBytes;
 
+    /** If it is a result, the cluster's time when its call came. */
+    long askedMillis;
+
     /** Whether a call may be given it as a promise, and so need not wait for its value. */
     boolean isPassable;
 

@@ -21,11 +21,14 @@ class UntypedRecordsTest {
     private static final String SOURCE = """
             interface I extends Remote {
               Promise<String> show(List<Money> all); void keep(Object item); Promise<Object> kept(); Promise<Object> copy();
+              void set(long amount); void setEach(long amount);
               Promise<Money> pass(Promise<Money> quote); Promise<List<Promise<Money>>> wrap(Promise<Money> quote);
             }
             class A extends Durable<Void> implements I {
               Object item; Table<Long, Object> rows = table();
               public Promise<String> show(List<Money> all) { return Promise.of("" + all); }
+              public void set(long amount) { ((Map<String, Object>) item).put("amount", amount); }
+              public void setEach(long amount) { for (var each : ((Map<String, Object>) item).entrySet()) each.setValue(amount); }
               public void keep(Object given) { item = given; }
               public Promise<Object> kept() {
                 if (item != null) rows.put(1L, item);
@@ -45,6 +48,8 @@ class UntypedRecordsTest {
             }""";
 
     record Money(long amount) {}
+
+    record Quote(long amount) {}
 
     private byte[] jar = Jars.compile(EUROS);
     private LoadedProgram program = LoadedProgram.load(jar);
@@ -105,6 +110,38 @@ class UntypedRecordsTest {
         switchAt(100, CENTS);
 
         assertThatThrownBy(() -> show(bench.ask(object, "copy"))).hasMessageContaining("may be form 1 of Money");
+    }
+
+    @Test
+    void aMapThatIsEditedAfterAMigrationIsRefused() {
+        switchAt(100, CENTS);
+
+        for (Object old : List.of(json(99, 5), new Money(5))) {
+            for (var edit : List.of(Map.entry("set", 700), Map.entry("set", 5), Map.entry("setEach", 700))) {
+                bench.ask(object, "keep", old);
+                bench.ask(object, edit.getKey(), edit.getValue());
+                assertThatThrownBy(() -> show(bench.ask(object, "kept")))
+                        .hasMessageContaining("may be form 1 of Money");
+            }
+        }
+    }
+
+    @Test
+    void jsonThatCameAfterAMigrationCanBeEdited() {
+        switchAt(100, CENTS);
+        bench.ask(object, "keep", json(100, 0));
+        bench.ask(object, "set", 700);
+
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=700]]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a record does not say which class wrote it", withExceptions = AssertionError.class)
+    void aRecordThatIsKeptAsAnObjectIsNotMigratedAsAnother() {
+        switchAt(100, CENTS);
+        bench.ask(object, "keep", new Quote(500));
+
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=500]]");
     }
 
     @Test
