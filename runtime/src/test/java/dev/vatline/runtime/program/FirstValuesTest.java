@@ -66,6 +66,15 @@ class FirstValuesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A loop over constants is taken for one that may have no round", withExceptions = AssertionError.class)
+    void aLoopDoesNotStandForTheConstructorsLoopOverConstants() {
+        String members = "Table<Long, Long> n = table(); A() { Map.of(1L, 5L).forEach(n::put); }";
+        String migration = MIGRATION.replace("old) {}", "old) { Map.<Long, Long>of().forEach(n::put); }");
+
+        assertThat(upgrade(members + migration)).startsWith("app.A.n is set only by the constructor");
+    }
+
+    @Test
     void aFieldThatEveryObjectHasCanStartAsAnything() {
         assertThat(app.upgrade(source("int early = 9;", "", "0"))).isEmpty();
         Versions migrated = new Versions(source("long n = 1;" + MIGRATION, "", "0"));

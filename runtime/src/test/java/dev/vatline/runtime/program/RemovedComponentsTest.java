@@ -39,6 +39,11 @@ class RemovedComponentsTest {
                 case "result" -> { var found = self.find(); after(found).got(found); }
                 case "copy" -> later().take(new Pay(t.get(1L).id() NULLS));
                 default -> t.update(1L, old -> new Pay(way NULLS)); } } }""";
+    private static final String BILL = "new Bill(\"ann\", Optional.of(\"4111\"))";
+    private static final String BOOKS = """
+            record Bill(String id %s) {} interface J extends Remote { void go(); Promise<Object> find(); }
+            class B extends Durable<Void> implements J { %s
+              public void go() { %s } public Promise<Object> find() { return Promise.of(%s); } }""";
 
     record Carded(String id, String card) {}
 
@@ -130,10 +135,39 @@ class RemovedComponentsTest {
         anOldRowIsPassedOnWithoutIt("call");
     }
 
+    @Test
+    @ExpectedToFail(value = "The removal is looked for only in places that the running version has", withExceptions = AssertionError.class)
+    void itIsStillLeftOutOnceItsFirstTableIsDropped() {
+        upgradeTo(BOOKS.formatted(CARD, "Table<Long, Bill> old = table();", "old.put(1L, " + BILL + ");", "null"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        upgradeTo(BOOKS.formatted("", "Table<Long, Bill> old = table(), t = table();", "t.put(1L, old.get(1L));", "t.get(1L)"));
+        kernel.call(books, "go");
+        upgradeTo(BOOKS.formatted("", "Table<Long, Bill> t = table();", "", "t.get(1L)"));
+
+        assertThat(kernel.ask(books, "find")).hasToString("{id=ann}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A migration's input refuses every unknown component", withExceptions = AssertionError.class)
+    void itHoldsUpNoMigration() {
+        upgradeTo(BOOKS.formatted(CARD, "Bill held;", "held = " + BILL + ";", "held"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        String moved = "Bill last; record Old(Bill held) {} @Migration(from = 1) void f(Old old) { last = old.held(); }";
+        upgradeTo(BOOKS.formatted("", moved, "", "last"));
+
+        assertThat(kernel.call(books, "find").isParked()).isFalse();
+    }
+
     private byte[] upgrade(String ofPay, String ofRefund) {
-        byte[] jar = Jars.compile(PROGRAM.replace("OF_PAY", ofPay)
+        return upgradeTo(PROGRAM.replace("OF_PAY", ofPay)
                 .replace("OF_REFUND", ofRefund)
                 .replace("NULLS", ofPay.isEmpty() ? "" : ", Optional.empty()"));
+    }
+
+    private byte[] upgradeTo(String source) {
+        byte[] jar = Jars.compile(source);
         Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
         history = history == null ? schema : new Upgrade(history, schema).merged();
         if (sendsHistory) {

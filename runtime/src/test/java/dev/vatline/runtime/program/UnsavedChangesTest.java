@@ -89,6 +89,27 @@ class UnsavedChangesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A copy whose changes were put is no longer watched", withExceptions = AssertionError.class)
+    void aCopyThatWasDrainedIsStillWatched() {
+        assertThat(run("var d = dues.get(1L); d.due().clear();"
+                        + " dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.holds().add(30L);"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A constructor that only checks is taken for one that copies", withExceptions = AssertionError.class)
+    void aBatchThatWasTakenFromACheckedRecordMayBeSorted() {
+        String members = """
+                record R(long n, List<Long> due, List<Long> owners) { R { if (n < 0) throw new IllegalArgumentException(); } }
+                Table<Long, R> t = table(); A() { t.put(1L, new R(1, List.of(2L), List.of(7L))); }""";
+        String flush = """
+                case '' -> { var batch = t.update(1L, r -> { r.due().add(1L); return r; }).due();
+                  t.update(1L, r -> new R(r.n(), new ArrayList<>(), r.owners())); Collections.sort(batch); }""";
+
+        assertThat(new Versions(source(members, flush, "t.get(1L).due()")).run("")).isEqualTo("[]");
+    }
+
+    @Test
     void aLargeBatchOfUpdatesOfOneRowFitsInATurn() {
         long count = 10_000 * Meter.MAX_ALLOCATED_BYTES / (64 << 20);
         String net = "case '' -> { for (int i = 0; i < " + count + "; i++) { String bank = 'b' + i % 20;"
