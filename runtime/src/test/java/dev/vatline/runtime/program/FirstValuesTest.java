@@ -66,7 +66,9 @@ class FirstValuesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A loop over constants is taken for one that may have no round", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A loop over constants is taken for one that may have no round",
+            withExceptions = AssertionError.class)
     void aLoopDoesNotStandForTheConstructorsLoopOverConstants() {
         String members = "Table<Long, Long> n = table(); A() { Map.of(1L, 5L).forEach(n::put); }";
         String migration = MIGRATION.replace("old) {}", "old) { Map.<Long, Long>of().forEach(n::put); }");

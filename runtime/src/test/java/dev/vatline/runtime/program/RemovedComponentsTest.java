@@ -136,12 +136,15 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The removal is looked for only in places that the running version has", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "The removal is looked for only in places that the running version has",
+            withExceptions = AssertionError.class)
     void itIsStillLeftOutOnceItsFirstTableIsDropped() {
         upgradeTo(BOOKS.formatted(CARD, "Table<Long, Bill> old = table();", "old.put(1L, " + BILL + ");", "null"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");
-        upgradeTo(BOOKS.formatted("", "Table<Long, Bill> old = table(), t = table();", "t.put(1L, old.get(1L));", "t.get(1L)"));
+        upgradeTo(BOOKS.formatted(
+                "", "Table<Long, Bill> old = table(), t = table();", "t.put(1L, old.get(1L));", "t.get(1L)"));
         kernel.call(books, "go");
         upgradeTo(BOOKS.formatted("", "Table<Long, Bill> t = table();", "", "t.get(1L)"));
 
@@ -149,12 +152,15 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A migration's input refuses every unknown component", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A migration's input refuses every unknown component",
+            withExceptions = AssertionError.class)
     void itHoldsUpNoMigration() {
         upgradeTo(BOOKS.formatted(CARD, "Bill held;", "held = " + BILL + ";", "held"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");
-        String moved = "Bill last; record Old(Bill held) {} @Migration(from = 1) void f(Old old) { last = old.held(); }";
+        String moved =
+                "Bill last; record Old(Bill held) {} @Migration(from = 1) void f(Old old) { last = old.held(); }";
         upgradeTo(BOOKS.formatted("", moved, "", "last"));
 
         assertThat(kernel.call(books, "find").isParked()).isFalse();

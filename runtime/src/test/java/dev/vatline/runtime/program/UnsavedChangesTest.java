@@ -97,7 +97,9 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A constructor that only checks is taken for one that copies", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A constructor that only checks is taken for one that copies",
+            withExceptions = AssertionError.class)
     void aBatchThatWasTakenFromACheckedRecordMayBeSorted() {
         String members = """
                 record R(long n, List<Long> due, List<Long> owners) { R { if (n < 0) throw new IllegalArgumentException(); } }
@@ -106,7 +108,8 @@ class UnsavedChangesTest {
                 case '' -> { var batch = t.update(1L, r -> { r.due().add(1L); return r; }).due();
                   t.update(1L, r -> new R(r.n(), new ArrayList<>(), r.owners())); Collections.sort(batch); }""";
 
-        assertThat(new Versions(source(members, flush, "t.get(1L).due()")).run("")).isEqualTo("[]");
+        assertThat(new Versions(source(members, flush, "t.get(1L).due()")).run(""))
+                .isEqualTo("[]");
     }
 
     @Test
