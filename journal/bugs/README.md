@@ -24,6 +24,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A call with a failed promise in its arguments does not reach a JavaScript object](failed-argument-skips-javascript.md)
 - [A caller's promise of the wrong type parked an object for everyone](wrong-type-parks-an-object.md)
 - [A change of `--reach` whose shard was lost left kernels with different reach](reach-of-a-lost-shard.md)
+- [A change to a row's copy was lost after that copy had been drained](drained-copy-was-not-watched.md)
 - [A change to a second copy of a row was dropped silently](change-to-an-outdated-copy.md)
 - [A change to a table's key record lost its rows](key-record-changes.md)
 - [A change whose program's shard was lost stayed half made](staged-jar-of-a-lost-shard.md)
@@ -139,6 +140,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
 - [A release that was put off ended a reference that came after it](put-off-release-ended-a-new-reference.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](restores-took-the-past-for-their-own.md)
+- [A result that JavaScript passed on was migrated as another record](passed-result-is-read-as-another-record.md)
 - [A result that a client was shown early could settle a second way](preview-outlived-its-sender.md)
 - [A result that another version meant failed its step, which was then gone](results-lost-across-versions.md)
 - [A result that settled after it was passed escaped the hard cap](late-answers-uncounted.md)
@@ -231,6 +233,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An added field's value depended on when an object next had a turn](first-values.md)
 - [An added kernel needed an override if it lost a disk before its third founder had joined](absent-founder-looked-wiped.md)
 - [An assignment to a table's field was undone, and some values came back different](saves-that-did-not-last.md)
+- [An edited map was migrated again](edited-map-is-migrated-again.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](effect-outlived-its-cause.md)
 - [An exception could be renamed with no mark, and a refund was missed](exception-renamed-with-no-mark.md)
 - [An exception in a worker's stage was final](failed-stage-was-final.md)
@@ -262,7 +265,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Callbacks that waited for a full queue lost their order, and each got a thread](full-queue-reorders-callbacks.md)
 - [Callers that were each within the hard cap lost calls to a service](service-was-cut-from-itself.md)
 - [Calls behind a refused request failed with the wrong cause](calls-behind-a-refusal.md)
-- [Calls through the gateway could wait for each other for ever](javascript-calls-wait-for-each-other.md)
+- [Calls through the gateway can wait for each other for ever](javascript-calls-wait-for-each-other.md)
 - [Calls waited for objects that no process would take up](calls-wait-for-a-closed-client.md)
 - [Checkpoints that the second release wrote did not open](released-checkpoints-did-not-open.md)
 - [Confirmed calls were dropped as repeats, after old folders or a change of leader](new-calls-took-lost-numbers.md)
@@ -280,6 +283,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [In a restored cluster, a kernel that lost its disks could not be overridden](override-in-a-restored-cluster.md)
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
 - [In two regions, the map could lose confirmed changes, and waited after a cut](map-in-two-regions-waits-after-a-cut.md)
+- [JSON that waited in the gateway skipped its migration](held-json-is-dated-too-late.md)
 - [JavaScript's `resolve` was answered before it was saved](javascript-decision-unsaved.md)
 - [Keeping what rows and messages share changed deployed programs](rows-and-messages-lost-sharing.md)
 - [Kernels on empty folders were founded again at the first start after an upgrade](kernels-founded-again-at-an-upgrade.md)

@@ -78,8 +78,10 @@ final class EarlierCopies {
             for (Contents copy : copies) {
                 boolean isSource = sources.size() == 1 && sources.getFirst() == copy;
                 boolean isWhole = copy != before || isPutBack || !isShared || put.mayBeCopied();
-                if (!isSource && !(copy.hasChanged() && copy.areChangesIn(put.value()))) {
-                    copy.containers().stream()
+                if (!isSource) {
+                    boolean isSavedSoFar = copy.hasChanged() && copy.areChangesIn(put.value());
+                    Contents watched = isSavedSoFar ? Contents.of(copy.value()) : copy;
+                    watched.containers().stream()
                             .filter(each ->
                                     !saved.contains(each.object()) && (isWhole || joined.contains(each.object())))
                             .forEach(each -> outdated.putIfAbsent(each.object(), each));

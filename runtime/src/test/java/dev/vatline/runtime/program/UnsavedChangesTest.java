@@ -89,7 +89,6 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A copy whose changes were put is no longer watched", withExceptions = AssertionError.class)
     void aCopyThatWasDrainedIsStillWatched() {
         assertThat(run("var d = dues.get(1L); d.due().clear();"
                         + " dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.holds().add(30L);"))
