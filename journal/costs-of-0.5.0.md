@@ -1,0 +1,27 @@
+# What the fixes of 0.5.0 cost
+
+0.4.0 and db3d72ff ran alternately on one otherwise idle machine with 32 cores. Nothing was tuned. Of three pairs, the first gave no figures: both runs passed the 160 s that were allowed for the two commands and a first start.
+The new build's runs waited longer for the host's processors, 18 and 7 s against 4 and 1, which may explain some of the difference.
+
+```sh
+./vatline bench chain --load peak --node-option=-XX:ActiveProcessorCount=2 --nodes 15 --scale 20 --vats-per-node 1000 \
+  --warm-up 30 --seconds 20 --shape far --node-option=-Xmx3g
+./vatline bench calls --kernels 2
+```
+
+| | ccf9e764 | db3d72ff |
+|---|---|---|
+| Dense chain: p50, ms | 548, 541 | 567, 557 |
+| p99 | 592, 615 | 618, 608 |
+| Cores a node | 0.72, 0.69 | 0.73, 0.73 |
+| Bytes sent for a call | 708, 710 | 740, 747 |
+| Calls: thousands a second | 193, 196 | 190, 193 |
+| p99, ms | 37, 37 | 41, 38 |
+
+No answer was wrong. The fixes were not timed one by one. The extra bytes are probably the id that each call now carries, so that [a service's key outlives a restore](bugs/restored-call-got-a-new-key.md).
+Posts, `once` and turns that wait for [more clocks](clocks-of-many-sleepers.md) were not timed.
+
+## The check of the promises
+
+An independent record of callers under faults ran 25 times at db3d72ff, with 220,525 requests and 214 faults and changes. It found no bug. One run, of keys across `abandon`, failed because its checker had not read a feed's entry before
+that kernel was lost. All three of the kernel's logs had that answer once. That run was not repeated.
