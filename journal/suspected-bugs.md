@@ -21,7 +21,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Compaction | A node that is killed during one may keep its disk full. |
 | `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 
-## Misleading reports
+## Misleading messages
 
 | Where | What |
 |---|---|

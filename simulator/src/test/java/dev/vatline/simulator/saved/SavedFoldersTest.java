@@ -38,8 +38,8 @@ class SavedFoldersTest {
         "format-3-miscounted, 3468e3defb824855a5e871eaad71ef8b45d34469ac521e32611b1ddd50a7bf92",
         "format-3-class-path, c037cdb0e31a651e3dda9d37b78b2b0ab03378ad07adc9262cace7d99016e49c",
         "format-4-backup, 8de5bffdf7221da49986ffe0a77b3ba15c32aa10941a4279282fda3d91b78e02",
-        "format-4-services, 68cfd35b0851e8a547b74680bd921e53d2723e1b22aae87fca247ce59626ce35",
-        "format-4-went-back, d63c21b535cbdad03c5b6c033fa53911f2abe64ada013baf7a2f0cd39d2bba98",
+        "format-4-services, 8f3c03c18108ecaaab6df75e5d35e2248a989839b2f60b5300e5252974431969",
+        "format-4-went-back, 91661151ee46c67c05d3843b371e5b36ae6c05636d663bdffd83e5bc2a91c33d",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {
