@@ -1,5 +1,7 @@
 # Showing a reference before its commit
 
+**This was undone,** since it [gave a wrong answer](bugs/a-previewed-reference-broke.md). Only plain values are previewed. The page keeps the design and its figures.
+
 **The problem.** To end [a wrong answer](bugs/preview-outlived-its-sender.md), references were no longer previewed. Under `spread`, that added 80 ms to every chain that ends in one, and about 65 to the call after it.
 
 **The rule.** Whatever a program does with a previewed reference must end as if it had done it with the promise.
@@ -35,5 +37,4 @@ At the peak load, in three alternate runs on a crowded machine, the chain's p99 
 | Preview them, and let a repeat get `Abandoned` or `KeyLost` | A key would have two answers. |
 | The follower in the third region keeps the committed packet, and says so | It saves 40 of the 80 ms. It must keep every earlier frame of every link too, outside its log. |
 
-**Tests.** `LostPreviewTest` plays each row, and uses and releases such references at random. The random runs aim faults at the moment of such a preview, and so meet the second row.
-I also aimed `sim --abandon --spread` at it, and took that out, since none of 700 runs reached the third.
+**Tests.** `LostPreviewTest` played each row. The random runs met the second. None of 700 runs of `sim --abandon --spread` that were aimed at the third reached it.

@@ -34,7 +34,7 @@ so the session sends it at once, and the numbered event later.
 The plan had requests that use a previewed reference wait at the session. They need not: on the same connection, the leader that sent the preview
 has the reference already. Only after a new connection does the client hold its requests, until the numbered events have come. The kernel stores nothing new.
 The client also keeps the order, since each preview has its event's number. An outcome is not previewed if it contains a promise that has settled, is over 16 KiB, or is an object of the session's own kernel.
-References, and keyed or shared results, [later proved unsafe](bugs/preview-outlived-its-sender.md). Only references are [previewed again](previewing-references.md).
+References, and keyed or shared results, [later proved unsafe](bugs/preview-outlived-its-sender.md). References were [previewed again](previewing-references.md) for a while.
 
 ## Loss
 

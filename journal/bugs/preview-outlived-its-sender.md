@@ -15,7 +15,7 @@ The last two were found by reading. The random runs cannot notice them, since af
 
 **Fix.** A preview now settles only a result whose loss nobody could notice: a plain value, of a call that has no key, whose promise the client has not passed on. Such a result leaves the kernel as it settles.
 If the program passes it on later, the client makes a new promise from its own copy. Every other outcome waits for the commit.
-The client no longer counts previewed references, and no longer holds its requests after a new connection. References were later [previewed again](../previewing-references.md).
+The client no longer counts previewed references, and no longer holds its requests after a new connection. References were later [previewed again](../previewing-references.md), and that [was undone](a-previewed-reference-broke.md).
 
 | Other option | Why not |
 |---|---|

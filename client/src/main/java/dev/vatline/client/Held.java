@@ -36,7 +36,7 @@ final class Held implements NameHandle {
 
         int times;
 
-        /** Further copies that a {@link Relay} or a preview has taken, which the kernel does not count. */
+        /** Further copies that a {@link Relay} has taken, which the kernel does not count. */
         int borrowed;
 
         /** The request that must be saved before the claim is known to exist. */

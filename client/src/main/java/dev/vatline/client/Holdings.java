@@ -149,23 +149,6 @@ final class Holdings {
         giveBack(giveUp(held));
     }
 
-    /** Gives back one copy of a name that has no handle. */
-    void release(long kernelName) {
-        debts.add(new Debt(new Act.Release(kernelName, 1), 0));
-    }
-
-    /** Has an object's handle, if there is one, give its name back and take over the one copy of another. */
-    void replace(long object, long kernelName) {
-        Held held = find(object);
-        if (held == null) {
-            release(kernelName);
-            return;
-        }
-        held.claim.borrowed = Math.max(0, held.claim.borrowed + held.claim.times - 1);
-        retire(held.claim);
-        bind(held, kernelName, 1, 0);
-    }
-
     /** Gives back one copy of a handle, which may be a result that has left the kernel. */
     void drop(Held held) {
         if (held.claim.borrowed + held.claim.times > 1) {

@@ -15,7 +15,6 @@ final class Inbox {
     private final ExportedObjects exports;
     private final Deliveries deliveries;
     private final Previews previews;
-    private final PreviewedReferences previewed;
     private final IgnoredFailures ignored;
     private final List<Event.Told> following = new ArrayList<>();
     private final List<Event> first = new ArrayList<>(1);
@@ -26,9 +25,7 @@ final class Inbox {
             ExportedObjects exports,
             Deliveries deliveries,
             Previews previews,
-            PreviewedReferences previewed,
             IgnoredFailures ignored) {
-        this.previewed = previewed;
         this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
@@ -37,7 +34,6 @@ final class Inbox {
     }
 
     void told(Event.Told told) {
-        previewed.told(told);
         if (first.isEmpty()) {
             first.add(told);
             awaited = told.following();
@@ -53,12 +49,7 @@ final class Inbox {
         for (Event.Told told; (told = previews.next(eventsSeen, this::hasOtherReaders)) != null; ) {
             Held promise = holdings.find(told.promise());
             if (promise != null && promise.outcome() == null) {
-                List<Held> inside = List.of();
-                if (told.outcome() instanceof Outcome.Reference(long object)) {
-                    inside = List.of(handleFor(object, Held::arrive));
-                    previewed.shown(promise, inside.getFirst());
-                }
-                settle(promise, told, inside);
+                settle(promise, told, List.of());
             }
         }
     }

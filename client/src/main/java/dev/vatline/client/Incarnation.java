@@ -49,7 +49,6 @@ final class Incarnation implements Line.Owner {
     private final UnsavedRequests outbox = new UnsavedRequests();
     private final Previews previews = new Previews();
 
-    private final PreviewedReferences previewed;
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Holdback holdback;
     final Binder binder;
@@ -83,8 +82,7 @@ final class Incarnation implements Line.Owner {
         var ignored = new IgnoredFailures(environment, ticker::wake);
         holdback = new Holdback(scope.host, unbound::add);
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
-        previewed = new PreviewedReferences(scope.holdings, outbox);
-        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, previewed, ignored);
+        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
         line = new Line(environment, options, route, this);
     }
@@ -174,7 +172,6 @@ final class Incarnation implements Line.Owner {
         attached = false;
         mayExist = true;
         previews.connectionOpened();
-        previewed.connectionOpened();
         line.send(List.of(new FromClient.Attach(
                 name,
                 options.session() != null,
@@ -394,8 +391,8 @@ final class Incarnation implements Line.Owner {
             }
         }
         binder.listIgnoredRefusals();
-        while (outbox.hasUnsent(previewed::allows) || (!holdsEvents && receipts.isOwed(due))) {
-            List<FromClient> packet = outbox.takePacket(previewed::allows);
+        while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
+            List<FromClient> packet = outbox.takePacket();
             if (!holdsEvents && receipts.isOwed(true)) {
                 packet.add(receipts.acknowledge());
             }

@@ -12,7 +12,9 @@ final class Previews {
     private long lastShown;
 
     void add(ToClient.Preview preview) {
-        early.add(preview);
+        if (ToClient.Preview.canCarry(preview.told())) {
+            early.add(preview);
+        }
     }
 
     /**

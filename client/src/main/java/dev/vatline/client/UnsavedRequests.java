@@ -8,8 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The numbered requests that are not yet saved. Each new connection gets all of them again, in order. */
@@ -53,8 +51,8 @@ final class UnsavedRequests {
         return unsavedBytes;
     }
 
-    boolean hasUnsent(Predicate<FromClient.Request> mayGo) {
-        return !unsent.isEmpty() && mayGo.test(unsent.element().request);
+    boolean hasUnsent() {
+        return !unsent.isEmpty();
     }
 
     boolean isEmpty() {
@@ -75,29 +73,16 @@ final class UnsavedRequests {
         }
     }
 
-    /** The requests for the next packet, up to the first that may not go yet. */
-    List<FromClient> takePacket(Predicate<FromClient.Request> mayGo) {
+    /** The requests for the next packet. */
+    List<FromClient> takePacket() {
         List<FromClient> packet = new ArrayList<>();
-        for (long bytes = 0; bytes < PACKET_BYTES && hasUnsent(mayGo); ) {
+        for (long bytes = 0; bytes < PACKET_BYTES && hasUnsent(); ) {
             Entry entry = unsent.remove();
             sent.add(entry);
             packet.add(entry.request);
             bytes += entry.bytes;
         }
         return packet;
-    }
-
-    /** Changes the acts of the requests from {@code first} on that this connection has not been given. */
-    void changeUnsent(long first, UnaryOperator<Act> change) {
-        for (int i = unsent.size(); i > 0; i--) {
-            Entry entry = unsent.remove();
-            FromClient.Request old = entry.request;
-            List<Act> acts = old.sequence() < first
-                    ? old.acts()
-                    : old.acts().stream().map(change).toList();
-            unsent.add(new Entry(
-                    new FromClient.Request(old.sequence(), acts, old.once(), old.trace()), entry.bytes, entry.fate));
-        }
     }
 
     /** Starts again on a new connection, whose kernel has the requests up to {@code known}. */

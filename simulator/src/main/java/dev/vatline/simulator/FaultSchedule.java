@@ -101,7 +101,7 @@ public final class FaultSchedule {
         FinalityCheck finality = new FinalityCheck();
         network.tap((from, to, packet) -> {
             PeerMessage sent = PeerMessage.isDatagram(packet) ? PeerMessage.decode(packet) : null;
-            if (Moment.previewsReference(world, to, packet)) {
+            if (Moment.isPreview(world, to, packet)) {
                 world.node(from.nodeName())
                         .drivers()
                         .forEach(led -> strikeSoon(chance, Moment.PREVIEWED, led.id(), from, from));

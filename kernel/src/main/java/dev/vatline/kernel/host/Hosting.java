@@ -111,8 +111,7 @@ public final class Hosting {
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);
-        Sessions sessions =
-                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.aliases);
+        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
         LongPredicate isHere = object -> {
             Export export = protocol.exports.find(object);
             return export != null && protocol.exports.isHere(object) && vats.isOpen(export.vat());

@@ -12,7 +12,6 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
@@ -45,7 +44,6 @@ public final class Sessions {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
-    private final Aliases aliases;
 
     private final Table<Session> sessions;
 
@@ -60,9 +58,7 @@ public final class Sessions {
             Events events,
             OpenCalls openCalls,
             SessionRows rows,
-            IdempotencyKeys keys,
-            Aliases aliases) {
-        this.aliases = aliases;
+            IdempotencyKeys keys) {
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -279,15 +275,12 @@ public final class Sessions {
         return true;
     }
 
-    /** A promise for an object here can also settle by way of a call on it, so the next leader may tell it differently. */
     private boolean isCertain(Attachment attachment, long promise, Outcome outcome) {
         Mail.Told answer = attachment.certainAnswer;
         attachment.certainAnswer = null;
         return answer != null
                 && answer.promise() == promise
-                && answer.answer().outcome().equals(outcome)
-                && !(outcome instanceof Outcome.Reference(long object)
-                        && aliases.of(Names.maker(object)) == store.kernel());
+                && answer.answer().outcome().equals(outcome);
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Just as a client is shown a result, its kernel's leader is lost with all that it has yet to commit. So is the result's sender. */
 class LostPreviewTest {
@@ -80,18 +79,17 @@ class LostPreviewTest {
         assertThat(client.await(behind)).containsExactly("behind");
     }
 
-    /** Calls on it had to follow those of the lost sender. */
     @Test
-    void aLostReferenceToASurvivorIsRefusedAndALaterOneWorks() {
+    void aCopyThatTheClientHeldBeforeStillWorks() {
         client.await(lost.keep(survivor));
         world.settle();
-        Book shown = client.await(lost.kept());
+        client.await(lost.kept());
         loseTheLeaderAndTheSender();
 
-        assertThat(site.failureOf(shown.write("refused"))).isEqualTo("Abandoned");
+        assertThat(client.await(survivor.write("held"))).containsExactly("held");
         assertThat(client.await(
                         client.await(client.lookup("survivor", Book.class)).write("later")))
-                .containsExactly("later");
+                .containsExactly("held", "later");
     }
 
     @Test
@@ -190,9 +188,6 @@ class LostPreviewTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the client was shown the reference before its own kernel had saved it",
-            withExceptions = AssertionError.class)
     void aReferenceToASurvivorThatWasShownStillWorks() {
         client.await(lost.keep(survivor));
         world.settle();

@@ -66,7 +66,7 @@ class SpreadTest {
     }
 
     @Test
-    void aReferenceAndTheNextCallOnItWaitForNoCommit() {
+    void aReferenceWaitsForOneCommitAndTheNextCallOnItForNone() {
         Maker maker = client.await(
                 client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
         client.await(maker.make());
@@ -75,7 +75,7 @@ class SpreadTest {
         Instant start = world.now();
         client.await(client.await(maker.make()).count(1));
 
-        assertThat(Duration.between(start, world.now()).toMillis()).isBetween(160L, 180L);
+        assertThat(Duration.between(start, world.now()).toMillis()).isBetween(240L, 260L);
     }
 
     @Test

@@ -30,17 +30,14 @@ public sealed interface ToClient {
      */
     record Preview(long number, Event.Told told) implements ToClient {
         /**
-         * A plain value can go ahead, and so can one object, which the client can replace by the promise if that breaks. The
-         * saved rows must show that the client may have seen a failure, or an operator could retry its call.
+         * Only a plain value can go ahead. A reference could be lost for good, and leave the client holding what its kernel does
+         * not. The saved rows must show that the client may have seen a failure, or an operator could retry its call.
          */
         public static boolean canCarry(Event.Told told) {
             return told.following() == 0
                     && !told.isThroughOthers()
-                    && switch (told.outcome()) {
-                        case Outcome.Data data -> data.references().length == 0;
-                        case Outcome.Reference(long name) -> Names.kind(name) == Names.Kind.OBJECT;
-                        case Outcome.Failure _ -> false;
-                    };
+                    && told.outcome() instanceof Outcome.Data data
+                    && data.references().length == 0;
         }
     }
 
@@ -116,8 +113,14 @@ public sealed interface ToClient {
         };
     }
 
+    /** A node of release 0.4.0 also previews objects, which a client must not show. */
     private static Event.Told readPreviewed(Decoder in) {
-        if (Event.read(in) instanceof Event.Told told && Preview.canCarry(told)) {
+        if (Event.read(in) instanceof Event.Told told
+                && (Preview.canCarry(told)
+                        || (told.following() == 0
+                                && !told.isThroughOthers()
+                                && told.outcome() instanceof Outcome.Reference(long name)
+                                && Names.kind(name) == Names.Kind.OBJECT))) {
             return told;
         }
         throw new MalformedException("only a plain value or an object can be previewed");
