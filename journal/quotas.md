@@ -22,18 +22,24 @@ In the map. In the vat's row it would have to follow moves, and could not cover 
 
 ## What a call pays
 
-Reading the counters in each turn would add a lookup, and finding its true growth would read every row that it replaces. So a vat in memory has an allowance of up to 64 KiB,
-from which each turn subtracts what it writes. The counters and the disk are read only when that is used up, and old rows only at the limit. `PeakCostTest` passes unchanged.
+At first a vat in memory had an allowance of 64 KiB, from which each turn subtracted its fields, rows and steps, and the counters were read only when that was used up.
+That was a second count beside the true one, and it [missed whole kinds of data](bugs/quota-missed-kinds-of-data.md). Now each turn that writes looks at the counters. The quota and the disk are looked up once in 64 KiB, and what a turn replaces is read only at the limit.
 
-Objects and steps are counted when their batch is sealed, so a vat can pass its quota by one batch. New references do not draw on the allowance either: on real nodes, a vat of small objects reached 96 KiB under a quota of 64 KiB.
-Large tables are estimated from one row in 16, and keys are not counted.
-The estimate is poor when rows differ much in size: on real nodes, a vat with 200 tiny rows saved 32 of 500 kB under a quota of 1 MiB, until one fell in the sample and counted as 8 MB.
-That is a known issue. Counting large rows exactly needs another stored counter, and a read before every write to a table that has ever had one.
+Objects, steps and references are counted when their batch is sealed, so a vat can pass its quota by one batch.
+
+Large tables are estimated from one row in 16, which is poor when rows differ much in size: on real nodes, a vat with 200 tiny rows saved 32 of 500 kB under a quota of 1 MiB, until one fell in the sample and counted as 8 MB.
+
+| To count exactly | What is wrong with it |
+|---|---|
+| Read before every write, in every vat | Vats with no quota pay too, and old estimates still need a recount. |
+| A counter for large rows alone | A large row from before the counter would be subtracted without ever having been added. |
+| Weigh a vat once it has a quota, and read before each of its writes from then on (chosen) | Its rows are read once, and again after each move. |
 
 ## What a full vat does
 
 The first version treated a refusal like any failure, and the test's disk filled all the same, after 36 calls. A failed call is kept for a retry, which stores the very bytes that were refused.
 So such a call is not kept: if its caller never looks, only its failure is listed. A one-way call is parked instead.
+So is one that throws in a full vat. Listing it without its message would keep its object going, but would throw away arguments that were confirmed as saved.
 
 Deleting a large table takes steps, and a step is saved. So a full vat may have 1,000 steps of up to 1 KiB.
 

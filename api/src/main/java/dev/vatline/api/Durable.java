@@ -82,8 +82,7 @@ public abstract class Durable<S> {
     /**
      * A promise that resolves when little is under way on a reference's connection. A producer that waits for it between
      * batches, each under half of the soft limit, is never slowed or cut for what it has under way. It still goes no faster
-     * than its receiver, and shares the cap between two kernels. See docs/overload.md, and docs/known-issues.md for many
-     * producers in one vat.
+     * than its receiver, and shares the cap between two kernels. See docs/overload.md.
      */
     protected static Promise<Void> room(Remote reference) {
         return CurrentTurn.get().room(reference);

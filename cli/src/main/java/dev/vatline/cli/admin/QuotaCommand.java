@@ -1,6 +1,7 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.cli.bench.Size;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Quota;
@@ -40,6 +41,13 @@ public final class QuotaCommand implements Runnable {
             throw new IllegalArgumentException("a quota cannot be zero");
         } else if (vats != null && (removes || bytes != null)) {
             operator.amend(new Amendment.Limit(new Quota(vats, bytes == null ? 0 : bytes)));
+            List<String> behind =
+                    operator.client().awaitMap(AdminClient.ELECTION_PATIENCE).join();
+            if (!behind.isEmpty()) {
+                System.err.println(
+                        "These nodes have not confirmed the change, and follow it only once they hear of it: "
+                                + String.join(", ", behind));
+            }
         }
         List<Quota> all = operator.charter().quotas();
         List<Quota> shown = vats == null ? all : Quota.find(all, vats).stream().toList();

@@ -154,6 +154,7 @@ public final class Hosting {
                 sessions,
                 moves,
                 ending,
+                new Errands(vats, heap, continuations, pacing, protocol),
                 meters,
                 protocol);
 

@@ -38,6 +38,7 @@ public record Scheduler(
         Sessions sessions,
         MoveTables moves,
         Ending ending,
+        Errands errands,
         VatMeters meters,
         Protocol protocol) {
     /** How often a vat looks whether its program has been loaded. */
@@ -150,6 +151,8 @@ public record Scheduler(
         vats.notices.pop(vat.id, vat.notices);
         if (Names.kind(name) == Names.Kind.OBJECT) {
             catchUp(vat, name);
+        } else if (name == vat.id) {
+            errands.run(vat);
         } else {
             resume(vat, name, true);
         }
@@ -175,6 +178,9 @@ public record Scheduler(
                 sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
             }
         } else {
+            if (promise == vat.promiseWithRoom && ready != Names.NONE) {
+                vat.stepWithRoom = ready;
+            }
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
             resume(vat, ready, !leadsHere);
@@ -219,7 +225,11 @@ public record Scheduler(
             return;
         }
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
-            resume(vat, pacing.continuations.pop(object, pace.continuations), false);
+            long step = pacing.continuations.pop(object, pace.continuations);
+            resume(vat, step, false);
+            if (step == vat.stepWithRoom) {
+                vats.startErrands(vat);
+            }
         } else if (!parking.putsOff(vat, pacing.calls.get(object, pace.calls.head()))) {
             Call call = pacing.calls.pop(object, pace.calls);
             deliver(vat, call);

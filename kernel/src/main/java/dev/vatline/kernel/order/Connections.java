@@ -352,6 +352,17 @@ public final class Connections {
         review(vat, connection, row);
     }
 
+    /** Resolves a connection's oldest wait for room, and returns its promise. That is {@link Names#NONE} if there is no wait, or no room. */
+    public long giveRoomToOne(long vat, int connection) {
+        Connection row = connections.edit(vat, connection);
+        if (row == null || row.isCut || row.wantingRoom.isEmpty() || !hasRoom(connection, row)) {
+            return Names.NONE;
+        }
+        long promise = Objects.requireNonNull(waiters.pop(row.wantingRoom));
+        giveRoom(promise);
+        return promise;
+    }
+
     /** Gives a vat a notice for a continuation when a connection is cut. */
     public void awaitCut(long vat, int connection, long continuation) {
         Connection row = connections.editOrAdd(vat, connection, Connection::new);
@@ -448,6 +459,14 @@ public final class Connections {
         }
     }
 
+    private boolean isLinkClear(int connection) {
+        return connection == Charge.SESSION || links.backlogBytes(connection) <= caps.linkBytes() / 2;
+    }
+
+    private boolean hasRoom(int connection, Connection row) {
+        return isLinkClear(connection) && row.undeliveredBytes <= caps.softBytes() / 2;
+    }
+
     /** What is left of a connection's window. */
     private long roomBytes(long vat, int connection, int kernel) {
         Connection row = connections.peek(vat, connection);
@@ -492,22 +511,25 @@ public final class Connections {
         if (row.isCut && sweepOf(vat) != null) {
             return;
         }
-        boolean isLinkClear = connection == Charge.SESSION || links.backlogBytes(connection) <= caps.linkBytes() / 2;
-        boolean hasRoom = isLinkClear && row.undeliveredBytes <= caps.softBytes() / 2;
+        boolean isLinkClear = isLinkClear(connection);
+        boolean hasRoom = hasRoom(connection, row);
         for (int i = 0; i < STEP_WAITERS && row.isCut && !row.fearingCut.isEmpty(); i++) {
             mailboxes.notice(vat, Objects.requireNonNull(waiters.pop(row.fearingCut)));
         }
         boolean hasMoreToTell = row.isCut && !row.fearingCut.isEmpty();
         row.isCut &= !hasRoom || hasMoreToTell;
-        for (int i = 0; i < STEP_WAITERS && hasRoom && !row.isCut && !row.wantingRoom.isEmpty(); i++) {
+        boolean canGive = hasRoom && !row.isCut && !row.wantingRoom.isEmpty();
+        boolean isOffered = canGive && mailboxes.offerRoom(vat, connection);
+        for (int i = 0; i < STEP_WAITERS && canGive && !isOffered && !row.wantingRoom.isEmpty(); i++) {
             giveRoom(Objects.requireNonNull(waiters.pop(row.wantingRoom)));
         }
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
-        // A credit comes when the count falls, but nothing comes when the link clears.
+        // A credit comes when the count falls, but nothing comes when the link clears. A new leader knows of no offer.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
         boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isWorthKeeping(store.timeMillis());
         if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {
-            row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : Window.HELD_POLL_MILLIS);
+            row.reviewMillis =
+                    store.timeMillis() + (needsAlarm && isLinkClear && !isOffered ? 1 : Window.HELD_POLL_MILLIS);
             alarms.set(
                     row.reviewMillis,
                     new Alarms.Alarm(Alarms.Kind.CONNECTION, vat, store.fresh(Names.Kind.RECORD), connection));

@@ -139,6 +139,10 @@ public final class Entry {
         return outcome != null && attention == Attention.OWED;
     }
 
+    public long mentions() {
+        return mentions;
+    }
+
     /** Whether more than one thing of its holder's mentions it. */
     public boolean hasSeveralMentions() {
         return mentions > 1;

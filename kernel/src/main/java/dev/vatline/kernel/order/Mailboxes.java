@@ -14,6 +14,9 @@ public interface Mailboxes {
     /** Has a vat act on a promise that has settled, or on a continuation that is ready, before it reads more mail. */
     void notice(long vat, long name);
 
+    /** Has a vat {@linkplain Connections#giveRoomToOne give out} a connection's room between its turns. Returns false if it takes none. */
+    boolean offerRoom(long vat, int connection);
+
     /** Whether a vat has many answers that it has yet to read, in a kernel that is behind. */
     boolean isBehindWithAnswers(long vat);
 

@@ -42,6 +42,11 @@ public record Shortening(
         settle(session, promise, new Outcome.Reference(object), Via.NONE, false);
     }
 
+    /** Tells a vat at once that it has been given room. */
+    public void settleRoom(long vat, long promise) {
+        settle(vat, promise, Outcome.Data.NOTHING, Via.NONE, false);
+    }
+
     /** Settles a promise that a turn rejects as it makes it, without waiting for the answer of its place. */
     public void failOwn(long vat, long promise, Outcome.Failure failure) {
         settle(vat, promise, failure, Via.NONE, false);

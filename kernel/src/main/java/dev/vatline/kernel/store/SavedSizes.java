@@ -3,6 +3,7 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.SizeRows.Counts;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An object's row is often written without reading the old one, which leaves it unknown whether the row is new. So one
  * key in {@link #SAMPLE}, chosen by its hash, is always read. After a write that was not, the vat's rows are estimated from
  * those keys. The estimate cannot drift, since a key is in the sample for good.
+ *
+ * <p>An estimate misses most large rows among small ones, so a vat that has a quota is {@linkplain Weighing weighed} once, and
+ * counted exactly from then on.
  */
 public final class SavedSizes {
     /** The spaces that are counted. */
@@ -29,7 +33,10 @@ public final class SavedSizes {
 
     final SizeRows counters;
 
+    private final Store store;
+
     SavedSizes(Store store) {
+        this.store = store;
         counters = new SizeRows(store);
     }
 
@@ -67,6 +74,45 @@ public final class SavedSizes {
                 counts.isEstimate);
     }
 
+    /** All that counts toward a vat's quota, given what each object, row, reference and step adds to its bytes. */
+    public long weight(long vat, int itemBytes) {
+        Counts counts = isListed(vat) ? counters.peek(vat) : null;
+        if (counts == null) {
+            return 0;
+        }
+        Totals saved = totals(counts);
+        return saved.bytes
+                + counts.keyBytes
+                + itemBytes * (saved.objects + saved.tableRows + saved.references + saved.continuations);
+    }
+
+    /** Returns whether a vat's weighing is now under way. Version 4 could not store its result. */
+    public boolean startWeighing(long vat) {
+        Counts counts = counters.peek(vat);
+        if (store.version() < Versions.SECOND || (counts != null && counts.isWeighed)) {
+            return false;
+        }
+        if (counts == null || counts.weighing == null) {
+            counters.edit(vat).weighing = new Weighing();
+        }
+        return true;
+    }
+
+    public @Nullable Weighing weighing(long vat) {
+        Counts counts = counters.peek(vat);
+        return counts == null ? null : counts.weighing;
+    }
+
+    public void finishWeighing(long vat, Weighing weighing) {
+        Counts counts = counters.edit(vat);
+        counts.weighing = null;
+        counts.isEstimate = false;
+        counts.isWeighed = true;
+        counts.rows = weighing.rows;
+        counts.rowBytes = weighing.rowBytes;
+        counts.keyBytes = weighing.keyBytes;
+    }
+
     /** How many continuations a vat had at the last flush. */
     public long continuations(long vat) {
         Counts counts = isListed(vat) ? counters.peek(vat) : null;
@@ -76,7 +122,11 @@ public final class SavedSizes {
     /** Whether an object's row must be read before it is changed, for the counters' sake. */
     public boolean needsOldRow(long vat, byte[] key) {
         Counts counts = counters.peek(vat);
-        return counts == null || (!counts.isEstimate && counts.rows < ALWAYS_EXACT_ROWS) || isSampled(key);
+        return counts == null
+                || counts.isWeighed
+                || counts.weighing != null
+                || (!counts.isEstimate && counts.rows < ALWAYS_EXACT_ROWS)
+                || isSampled(key);
     }
 
     /** Follows a change to an object's row that was not read first. */
@@ -103,19 +153,37 @@ public final class SavedSizes {
 
     /** Follows a change to an object's row. Null is no row. */
     public void objectRowChanged(long vat, byte[] key, @Nullable Value old, @Nullable Value row) {
-        int rows = (row == null ? 0 : 1) - (old == null ? 0 : 1);
-        long bytes = (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
+        int rows = addedRows(old, row);
+        long bytes = addedBytes(old, row);
+        Weighing weighing = (rows != 0 || bytes != 0) && isListed(vat) ? weighing(vat) : null;
+        if (weighing != null) {
+            weighing.follow(key, old, row);
+        }
         if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) {
             Counts counts = counters.edit(vat);
             if (!counts.isEstimate) {
                 counts.rows += rows;
                 counts.rowBytes += bytes;
+                counts.keyBytes += counts.isWeighed ? addedKeyBytes(key, old, row) : 0;
             }
             if (isSampled(key)) {
                 counts.sampledRows += rows;
                 counts.sampledBytes += bytes;
             }
         }
+    }
+
+    static int addedRows(@Nullable Value old, @Nullable Value row) {
+        return (row == null ? 0 : 1) - (old == null ? 0 : 1);
+    }
+
+    static long addedBytes(@Nullable Value old, @Nullable Value row) {
+        return (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
+    }
+
+    /** A whole key begins with its space and its object, which are not counted. */
+    static long addedKeyBytes(byte[] key, @Nullable Value old, @Nullable Value row) {
+        return addedRows(old, row) * (key.length - 1L - Long.BYTES);
     }
 
     private boolean isEstimated(long vat) {

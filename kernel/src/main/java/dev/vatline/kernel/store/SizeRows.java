@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SizeRows {
     static final class Counts {
+        /** A flag beside the length of {@link #steps}, from version 5 on. */
+        private static final int WEIGHED = 1 << 20;
+
         long objects;
         long references;
         long continuations;
@@ -28,6 +31,14 @@ final class SizeRows {
         long sampledRows;
         long sampledBytes;
         boolean isEstimate;
+
+        /** Whether every row is read before it changes, so that {@link #keyBytes} is known and nothing is estimated. */
+        boolean isWeighed;
+
+        long keyBytes;
+
+        @Nullable
+        Weighing weighing;
 
         /** Pairs of an object and its {@linkplain StepCounts steps}. */
         long[] steps = {};
@@ -45,7 +56,10 @@ final class SizeRows {
         void write(Encoder out) {
             out.number(objects).number(references).number(continuations).number(bytes);
             out.number(rows).number(rowBytes).number(sampledRows).number(sampledBytes);
-            out.number((long) steps.length + (isEstimate ? 1 : 0));
+            out.number((long) steps.length + (isEstimate ? 1 : 0) + (isWeighed ? WEIGHED : 0));
+            if (isWeighed) {
+                out.number(keyBytes);
+            }
             for (long number : steps) {
                 out.name(number);
             }
@@ -81,7 +95,9 @@ final class SizeRows {
             counts.sampledBytes = in.number();
             int lengthAndFlag = in.count();
             counts.isEstimate = lengthAndFlag % 2 == 1;
-            counts.steps = new long[lengthAndFlag / 2 * 2];
+            counts.isWeighed = lengthAndFlag >= WEIGHED;
+            counts.keyBytes = counts.isWeighed ? in.number() : 0;
+            counts.steps = new long[lengthAndFlag % WEIGHED / 2 * 2];
             Arrays.setAll(counts.steps, _ -> in.name());
             return counts;
         }

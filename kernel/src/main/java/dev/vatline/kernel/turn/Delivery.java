@@ -93,6 +93,11 @@ public interface Delivery {
         return outcome(promise);
     }
 
+    /** Whether the turn has no message, and only loads its object and saves it again. That shows what an upgrade adds to it. */
+    default boolean isIdle() {
+        return false;
+    }
+
     /** Says that the turn's result has a feed's entries, so it must arrive whatever their promises have settled to. */
     default void noteHandOut() {}
 

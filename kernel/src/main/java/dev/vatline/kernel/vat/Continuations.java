@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
 public final class Continuations {
+    private static final int MOST_WAITERS_READ = 64;
 
     public final CutWaits cutWaits;
     public final Timers timers;
@@ -128,6 +129,26 @@ public final class Continuations {
             clists.mention(vat, continuation.promises);
         }
         timers.set(vat, id, continuation);
+    }
+
+    /** How often a vat mentions an unresolved promise, apart from the steps that wait for it. If those are very many, it says never. */
+    long lastingMentions(long vat, long promise) {
+        Entry entry = clists.peek(vat, promise);
+        if (entry == null || !entry.isUnresolved()) {
+            return 0;
+        }
+        long[] steps = waiters.names(entry.waiters(), 0, MOST_WAITERS_READ);
+        long mentions = entry.mentions();
+        for (long id : steps) {
+            Continuation step = continuations.peek(vat, id);
+            mentions -= step == null
+                    ? 0
+                    : 1
+                            + Arrays.stream(step.message.references())
+                                    .filter(name -> name == promise)
+                                    .count();
+        }
+        return steps.length < MOST_WAITERS_READ ? mentions : 0;
     }
 
     /** Makes a promise's entry, if that has been {@linkplain ImpliedEntries implied}. Its answer must follow. */

@@ -11,6 +11,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.store.Weighing;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
@@ -177,6 +178,37 @@ public final class Heap {
     public List<Rows.Row> storedRows(long owner, byte[] lastKey, int limit, long valueBytes) {
         byte[] from = lastKey.length == 0 ? key(owner, NO_KEY) : Arrays.copyOf(lastKey, lastKey.length + 1);
         return store.rows().scan(from, key(owner + 1, NO_KEY), limit, false, valueBytes);
+    }
+
+    /** Takes a vat's {@link Weighing} one step further, if it has one, and returns whether there is more to do. */
+    public boolean weighSome(long vat) {
+        Weighing weighing = store.savedSizes.weighing(vat);
+        if (weighing == null) {
+            return false;
+        }
+        long[] objects = objects(vat, weighing.object(), STEP_ROWS);
+        int rowsLeft = STEP_ROWS;
+        long bytesLeft = Limits.PAGE_BYTES;
+        for (long object : objects) {
+            weighing.goTo(object);
+            for (Rows.Row stored : storedRows(object, weighing.lastKey(), rowsLeft, bytesLeft)) {
+                byte[] bytes = stored.value().length > 0
+                        ? stored.value()
+                        : store.rows().get(stored.key());
+                Value row = Decoder.whole(Objects.requireNonNull(bytes), Value::read);
+                weighing.count(stored.key(), row);
+                store.noteLoaded(row.sizeBytes());
+                bytesLeft -= row.sizeBytes();
+                if (--rowsLeft == 0 || bytesLeft <= 0) {
+                    return true;
+                }
+            }
+            weighing.goTo(object + 1);
+        }
+        if (objects.length < STEP_ROWS) {
+            store.savedSizes.finishWeighing(vat, weighing);
+        }
+        return objects.length == STEP_ROWS;
     }
 
     /** Deletes some of an owner's rows, and returns whether there may be more. */

@@ -115,7 +115,7 @@ public final class Pacing {
         vat.pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
     }
 
-    boolean isPaced(long vat, long object) {
+    public boolean isPaced(long vat, long object) {
         return paces.peek(vat, object) != null;
     }
 

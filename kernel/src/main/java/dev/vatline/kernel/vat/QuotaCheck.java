@@ -7,73 +7,70 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses a turn that would grow its vat past its quota. Most turns only draw on an allowance, and read no table. */
-record QuotaCheck(SavedSizes sizes, Heap heap, Surroundings surroundings) {
-    /** What an object, row, reference or step counts beyond its value, since the counters leave keys out. */
-    private static final int ITEM_BYTES = 64;
-
+/** Refuses a turn that would grow its vat past its quota. It goes by {@link SavedSizes}, which counts rows where they are written. */
+record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continuations, Surroundings surroundings) {
     /** Deleting much takes steps, so a full vat may still have this many small ones. */
     private static final int FREE_STEPS = 1000;
 
-    private static final int FREE_STEP_BYTES = 1024;
-
-    /** @param endedStep the message of the step that the turn uses up, if it is one */
-    Outcome.@Nullable Failure check(Vat vat, List<Act> acts, @Nullable Value endedStep) {
-        long writtenBytes = 0;
+    /**
+     * @param endedStep the message of the step that the turn uses up, if it is one
+     * @param upgrade the acts that only bring the turn's object up to date, which no turn could do without
+     */
+    Outcome.@Nullable Failure check(Vat vat, List<Act> acts, @Nullable Value endedStep, Supplier<List<Act>> upgrade) {
+        long mostBytes = 0;
         for (int i = 0; i < acts.size(); i++) {
-            writtenBytes += weigh(writtenBy(acts.get(i)));
+            mostBytes += Growth.mostOf(acts.get(i));
         }
-        if (writtenBytes <= vat.allowanceBytes) {
-            vat.allowanceBytes -= writtenBytes;
+        Outcome.Failure refusal = mostBytes == 0 ? null : refusal(vat, mostBytes);
+        if (refusal == null) {
+            return null;
+        }
+        Growth growth = new Growth(heap, continuations, vat.id, acts);
+        growth.stepBytes -= Growth.weigh(endedStep);
+        if (isFree(vat, growth)) {
+            return null;
+        }
+        Growth forced = new Growth(heap, continuations, vat.id, upgrade.get());
+        growth.stateBytes -= Math.max(0, forced.stateBytes);
+        growth.stepBytes -= Math.max(0, forced.stepBytes);
+        return isFree(vat, growth) ? null : refusal;
+    }
+
+    /** Why a vat cannot keep a failed call's message for a retry, or null if it can. Half of its free steps may be such calls. */
+    Outcome.@Nullable Failure checkKeeping(Vat vat, long messageBytes) {
+        boolean isFree = messageBytes <= Growth.SMALL_BYTES && sizes.continuations(vat.id) < FREE_STEPS / 2;
+        return isFree ? null : refusal(vat, Growth.ITEM_BYTES + messageBytes);
+    }
+
+    private boolean isFree(Vat vat, Growth growth) {
+        boolean areStepsFree = sizes.continuations(vat.id) < FREE_STEPS && growth.stepBytes <= Growth.SMALL_BYTES;
+        // A step that was saved for nothing must not pay for state.
+        return growth.stateBytes <= 0 && (areStepsFree || growth.stateBytes + growth.stepBytes <= 0);
+    }
+
+    private Outcome.@Nullable Failure refusal(Vat vat, long addedBytes) {
+        long savedBytes = sizes.weight(vat.id, Growth.ITEM_BYTES);
+        long mostBytes = savedBytes + addedBytes;
+        // An estimate need not show what is added.
+        vat.clearedBytes -= addedBytes;
+        if (mostBytes <= vat.clearedBytes) {
             return null;
         }
         // A service has its policy's limit, and must be able to hand out calls while it is full.
         if (!SavedSizes.isListed(vat.id) || vat.program.equals(Surroundings.SERVICE)) {
-            vat.allowanceBytes = Long.MAX_VALUE;
+            vat.clearedBytes = Long.MAX_VALUE;
             return null;
         }
-        SavedSizes.Totals saved = sizes.of(vat.id);
-        long items = saved.objects() + saved.tableRows() + saved.references() + saved.continuations();
-        long savedBytes = saved.bytes() + ITEM_BYTES * items;
-        long mostBytes = savedBytes + writtenBytes;
-        long quotaBytes = mostBytes <= Surroundings.LEAST_QUOTA_BYTES
-                ? Surroundings.LEAST_QUOTA_BYTES
-                : surroundings.quotaBytes(vat.name);
-        vat.allowanceBytes = Math.clamp(quotaBytes - mostBytes, 0, Surroundings.LEAST_QUOTA_BYTES);
-        return mostBytes > quotaBytes && grows(vat, acts, endedStep, saved.continuations())
-                ? Errors.overQuota(vat.name, savedBytes, quotaBytes)
-                : null;
-    }
-
-    private boolean grows(Vat vat, List<Act> acts, @Nullable Value endedStep, long savedSteps) {
-        long stateBytes = 0;
-        long stepBytes = -weigh(endedStep);
-        for (Act act : acts) {
-            switch (act) {
-                case Act.Save save -> stateBytes += weigh(save.state()) - weigh(heap.state(vat.id, save.object()));
-                case Act.Put put -> stateBytes += weigh(put.row()) - weigh(heap.row(put.object(), put.key()));
-                case Act.Await _, Act.AwaitCut _ -> stepBytes += weigh(writtenBy(act));
-                default -> {}
-            }
+        long quotaBytes = surroundings.quotaBytes(vat.name);
+        if (quotaBytes != Long.MAX_VALUE && sizes.startWeighing(vat.id) && heap.weighSome(vat.id)) {
+            vats.startErrands(vat);
         }
-        boolean areStepsFree = savedSteps < FREE_STEPS && stepBytes <= FREE_STEP_BYTES;
-        // A step that was saved for nothing must not pay for state.
-        return stateBytes > 0 || (!areStepsFree && stateBytes + stepBytes > 0);
-    }
-
-    private static @Nullable Value writtenBy(Act act) {
-        return switch (act) {
-            case Act.Save save -> save.state();
-            case Act.Put put -> put.row();
-            case Act.Await step -> step.message();
-            case Act.AwaitCut step -> step.message();
-            default -> null;
-        };
-    }
-
-    private static long weigh(@Nullable Value value) {
-        return value == null ? 0 : (long) ITEM_BYTES + value.sizeBytes();
+        quotaBytes = Math.max(quotaBytes, Surroundings.LEAST_QUOTA_BYTES);
+        savedBytes = sizes.weight(vat.id, Growth.ITEM_BYTES);
+        vat.clearedBytes = Math.min(quotaBytes, savedBytes + Surroundings.LEAST_QUOTA_BYTES);
+        return savedBytes + addedBytes > quotaBytes ? Errors.overQuota(vat.name, savedBytes, quotaBytes) : null;
     }
 }

@@ -84,7 +84,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
-        quotas = new QuotaCheck(store.savedSizes, heap, surroundings);
+        quotas = new QuotaCheck(store.savedSizes, effects.vats(), heap, continuations, surroundings);
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
@@ -215,6 +215,7 @@ public final class Turns {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
                 && !Errors.isOverQuota(failure, vat.name)
+                && mayKeep(vat, call)
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
@@ -257,6 +258,18 @@ public final class Turns {
         }
     }
 
+    /** A one-way call that a full vat cannot keep has been parked, so it gets here only if an operator has failed it. */
+    private boolean mayKeep(Vat vat, Call call) {
+        long bytes = call.steps().toList().stream()
+                .mapToLong(parcel -> parcel.value().sizeBytes())
+                .sum();
+        return call.reply().equals(Reply.NONE) || quotas.checkKeeping(vat, bytes) == null;
+    }
+
+    private static boolean isUndone(Turn turn) {
+        return turn.outcome() instanceof Outcome.Failure && turn.acts().isEmpty() && !turn.isParked();
+    }
+
     private static boolean savesStep(Turn turn) {
         for (Act act : turn.acts()) {
             if (act instanceof Act.Await || act instanceof Act.AwaitCut) {
@@ -283,6 +296,7 @@ public final class Turns {
         private boolean isHandingOut;
         private boolean hasReadTime;
         private boolean isOneWay;
+        private boolean isIdle;
         private @Nullable CallId callId;
         private @Nullable Value endedStep;
         private HandOuts.@Nullable Plan standIns;
@@ -342,11 +356,26 @@ public final class Turns {
                 breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             }
             if (breach == null) {
-                breach = quotas.check(vat, turn.acts(), endedStep);
+                breach = quotas.check(vat, turn.acts(), endedStep, this::upgrade);
+            }
+            if (breach == null && isOneWay && endedStep == null && isUndone(turn)) {
+                breach = quotas.checkKeeping(vat, message.sizeBytes());
             }
             return breach != null
                     ? breach
                     : TurnSize.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
+        }
+
+        /** The acts of a turn that would only load the object and save it again. They are never applied. */
+        private List<Act> upgrade() {
+            View idle = new View(vat, actor, Value.EMPTY, false, null);
+            idle.isIdle = true;
+            return programs.run(idle).acts();
+        }
+
+        @Override
+        public boolean isIdle() {
+            return isIdle;
         }
 
         /** A turn that fails with no effect has shown a failure to nobody, unless it fails with that one. */

@@ -195,6 +195,26 @@ public final class Vats implements Mailboxes {
     }
 
     @Override
+    public boolean offerRoom(long id, int connection) {
+        Vat vat = editIfHere(id);
+        if (vat == null || vat.isEnding || vat.isSession) {
+            return false;
+        }
+        vat.connectionsWithRoom.add(connection);
+        startErrands(vat);
+        return true;
+    }
+
+    /** Gives a vat a notice with its own id, unless it has one. A leader of release 0.4.0 passes over it. */
+    public void startErrands(Vat vat) {
+        long index = vat.errandsIndex;
+        if (index < vat.notices.head() || index >= vat.notices.tail() || notices.get(vat.id, index) != vat.id) {
+            vat.errandsIndex = vat.notices.tail();
+            notice(vat.id, vat.id);
+        }
+    }
+
+    @Override
     public boolean isOpen(long id) {
         Vat vat = vats.peek(id, 0);
         return vat != null && !vat.isEnding;

@@ -63,6 +63,26 @@ public final class AdminClient implements Administration {
         return result;
     }
 
+    /** Completes once every node has the map as it is now, or else with the names of those that have not said so in time. */
+    public CompletableFuture<List<String>> awaitMap(Duration patience) {
+        return ask(new AdminRequest.ReadCharter(), patience)
+                .thenCompose(reply -> awaitMap(
+                        reply.expect(AdminReply.Chartered.class).charter().version(),
+                        loop.steadyMillis() + patience.toMillis()));
+    }
+
+    private CompletableFuture<List<String>> awaitMap(long version, long untilMillis) {
+        return ask(new AdminRequest.Status(), ELECTION_PATIENCE).thenCompose(reply -> {
+            List<String> behind = reply.expect(AdminReply.Reports.class).nodesBehind(version);
+            if (behind.isEmpty() || loop.steadyMillis() >= untilMillis) {
+                return CompletableFuture.completedFuture(behind);
+            }
+            var paused = new CompletableFuture<Long>();
+            loop.execute(() -> loop.schedule(CLUSTER_PAUSE_NANOS, () -> paused.complete(version)));
+            return paused.thenCompose(_ -> awaitMap(version, untilMillis));
+        });
+    }
+
     /** Asks who is at an address. Empty if it is no node that waits to be added, or does not answer. */
     public CompletableFuture<Optional<FromNode.Outsider>> outsiderAt(Address address) {
         var result = new CompletableFuture<Optional<FromNode.Outsider>>();

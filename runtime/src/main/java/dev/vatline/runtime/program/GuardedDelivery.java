@@ -131,6 +131,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean isIdle() {
+        return kernel.isIdle();
+    }
+
+    @Override
     public void noteHandOut() {
         kernel.noteHandOut();
     }

@@ -125,6 +125,10 @@ public final class TurnRunner {
 
     private Turn deliver(LiveObject object, @Nullable Value state, @Nullable Function<RemoteMethod, Object> parts) {
         scope.begin(object);
+        if (delivery.isIdle()) {
+            scope.saveObjects(object.isBorn() ? state : null, code);
+            return new Turn(scope.finish(), Outcome.Data.NOTHING);
+        }
         if (object.isBorn() && object.instance() instanceof Forwarder forwarder) {
             progress = Progress.CALL_UNREADABLE;
             Outcome forwarded = forwarder.forward(delivery.message(), scope);

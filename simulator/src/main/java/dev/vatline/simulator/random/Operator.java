@@ -85,9 +85,7 @@ final class Operator {
         }
         if (has(Chore.GO_ON)) {
             world.await(amend(new Amendment.Limit(Landlord.ONE_BOX)));
-            world.runUntil(() -> world.nodes().stream()
-                    .filter(SimulatedNode::isUp)
-                    .noneMatch(node -> node.charter().quotas().isEmpty()));
+            world.await(admin().awaitMap(AdminClient.ELECTION_PATIENCE));
             landlord = new Landlord(
                     world,
                     world.clientProcess("landlord", "east", this::configure).client(),

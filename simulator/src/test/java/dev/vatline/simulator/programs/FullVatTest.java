@@ -18,6 +18,7 @@ import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,14 @@ class FullVatTest {
         Promise<Void> append(byte[] page);
 
         void reject(byte[] page);
+
+        Promise<Void> decline(byte[] page);
+
+        Promise<Void> index(String word);
+
+        Promise<byte[]> await(int number);
+
+        Promise<Void> answer(int number);
     }
 
     record Link(byte[] page, Promise<Link> next) {}
@@ -49,6 +58,8 @@ class FullVatTest {
     static final class Archivist extends Durable<Void> implements Archive {
         private final Table<Integer, byte[]> filed = table();
         private final Table<Integer, Promise<byte[]>> ordered = table();
+        private final Table<String, Boolean> words = table();
+        private final Table<Integer, Deferred<byte[]>> awaited = table();
         private Promise<Link> head;
         private Resolver<Link> tail;
 
@@ -82,6 +93,31 @@ class FullVatTest {
         }
 
         @Override
+        public Promise<Void> decline(byte[] page) {
+            throw new Refusal("not wanted");
+        }
+
+        @Override
+        public Promise<Void> index(String word) {
+            words.put(word, true);
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<byte[]> await(int number) {
+            Deferred<byte[]> page = newPromise();
+            awaited.put(number, page);
+            return page.promise();
+        }
+
+        @Override
+        public Promise<Void> answer(int number) {
+            awaited.get(number).resolver().resolve(page(number));
+            awaited.remove(number);
+            return Promise.done();
+        }
+
+        @Override
         public void reject(byte[] page) {
             throw new Refusal("not wanted");
         }
@@ -100,9 +136,6 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a result that arrives does not draw on its vat's allowance",
-            withExceptions = AssertionError.class)
     void keptResultsStopAtTheQuota() {
         Archive author = create("author");
 
@@ -112,9 +145,6 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "resolving a promise that the vat keeps does not count as growth",
-            withExceptions = AssertionError.class)
     void keptStreamsStopAtTheQuota() {
         assertStaysNearItsQuota(number -> {
             var _ = archive.append(page(number));
@@ -122,11 +152,81 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a failed call that is kept for a retry does not count as growth",
-            withExceptions = AssertionError.class)
     void keptFailuresStopAtTheQuota() {
-        assertStaysNearItsQuota(number -> archive.reject(page(number)));
+        assertStaysNearItsQuota(number -> {
+            var _ = archive.decline(page(number));
+        });
+    }
+
+    @Test
+    void aFailedOneWayCallThatCannotBeKeptWaitsAndIsNotLost() {
+        limit("archive", QUOTA_BYTES);
+        for (int number = 0; number < PAGES; number++) {
+            archive.reject(page(number));
+            world.run(Duration.ofSeconds(1));
+        }
+        assertThat(world.kernel(0).failures()).hasSize(QUOTA_BYTES / PAGE_BYTES);
+        assertThat(world.kernel(0).parkedTurns()).map(it -> it.failure().type()).containsExactly("OverQuota");
+
+        limit("archive", 0);
+        long[] parked = {world.kernel(0).parkedTurns().getFirst().id()};
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Decide(0, AdminRequest.Decide.Action.RETRY, parked, "", 1)));
+        world.settle();
+        assertThat(world.kernel(0).failures()).hasSize(PAGES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a result cannot be refused, and a vat may await any number of them",
+            withExceptions = AssertionError.class)
+    void resultsThatWereAskedForTogetherStopAtTheQuota() {
+        Archive author = create("author");
+
+        assertStaysNearItsQuota(round -> IntStream.range(0, round == 0 ? PAGES : 0)
+                .forEach(number -> client.release(archive.order(number, author))));
+    }
+
+    @Test
+    void keysCountTowardTheQuota() {
+        assertStaysNearItsQuota(number -> IntStream.range(0, 10)
+                .forEach(copy -> client.release(archive.index(number + "/" + copy + "x".repeat(3000)))));
+    }
+
+    @Test
+    void aVatThatHadManyRowsBeforeItsQuotaIsWeighedWhileItChanges() {
+        IntStream.range(1000, 3000).forEach(number -> client.release(archive.file(number, new byte[1])));
+        world.settle();
+        limit("archive", 2 * QUOTA_BYTES);
+        for (int round = 0; round < 2; round++) {
+            IntStream.range(1000, 3000).forEach(number -> client.release(archive.file(3999 - number, new byte[1])));
+            world.run(Duration.ofMillis(5));
+            world.losePower();
+            world.heal();
+        }
+        IntStream.range(1000, 3000).forEach(number -> client.release(archive.file(3999 - number, new byte[11])));
+        world.settle();
+
+        List<Promise<Void>> filed = IntStream.range(0, 20)
+                .mapToObj(number -> archive.file(number, page(number)))
+                .toList();
+        world.settle();
+
+        // The small rows count as about 180 kB.
+        assertThat(filed.stream().filter(Promise::succeeded)).hasSize(6);
+    }
+
+    @Test
+    void aFullVatCanAnswerThoseWhoWaitInIt() {
+        Promise<byte[]> awaited = archive.await(1);
+        IntStream.range(0, 8).forEach(number -> client.await(archive.file(number, page(number))));
+        limit("archive", QUOTA_BYTES);
+        world.losePower();
+        world.heal();
+
+        client.await(archive.answer(1));
+
+        assertThat(client.await(awaited)).isEqualTo(page(1));
     }
 
     @Test
@@ -135,9 +235,6 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "any turn saves the new field, and a full vat may not grow by a byte",
-            withExceptions = AssertionError.class)
     void itCanBeReadAfterAnUpgradeThatAddsAField() {
         Till shop = fullShop();
         client.await(client.frontDesk()
@@ -186,6 +283,7 @@ class FullVatTest {
     private void limit(String vat, int bytes) {
         world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Limit(new Quota(vat, bytes)))))
                 .expect(AdminReply.Done.class);
+        world.await(world.operator("east").awaitMap(Duration.ofSeconds(10)));
     }
 
     private static byte[] page(int number) {

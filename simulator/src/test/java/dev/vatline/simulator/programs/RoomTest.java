@@ -11,12 +11,12 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a program keeps clear of a cut, hears of one, and recovers from it. */
 class RoomTest {
@@ -159,9 +159,18 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "all who wait are given the same room, and none of it is reserved",
-            withExceptions = AssertionError.class)
+    void thoseWhoWaitAreGivenRoomAfterAPowerCutAndAMove() {
+        Promise<List<Promise<Void>>> results = source.streamEach(ALL.size());
+        world.run(Duration.ofMillis(400));
+        world.losePower();
+        world.heal();
+        client.await(client.frontDesk().move(Move.to("source", 1, Move.Authority.FORCED)));
+
+        client.await(results).forEach(client::await);
+        assertThat(client.await(sink.taken())).isEqualTo(ALL);
+    }
+
+    @Test
     void manyProducersInOneVatThatEachWaitForRoomAreNeverCut() {
         world.isolate("south");
         List<Promise<Void>> results = client.await(source.streamEach(ALL.size()));

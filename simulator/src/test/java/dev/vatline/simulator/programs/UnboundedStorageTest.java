@@ -173,7 +173,6 @@ class UnboundedStorageTest {
     }
 
     @Test
-    @ExpectedToFail("past 64 rows, one row in 16 is weighed, and stands for 16")
     void aLargeRowAmongSmallOnesCountsOnce() {
         Attic attic = atticForFourPieces();
         IntStream.range(100, 300).forEach(shelf -> attic.leave(shelf, new byte[1]));

@@ -1,0 +1,13 @@
+# Results, streams and failed calls took a vat past its quota
+
+Found by: independent tests of programs and of the kernel, on real nodes.
+
+**How it showed.** A vat with a quota of 1 MiB saved 143 MiB, and no call was refused.
+
+**Cause.** The check kept an allowance of its own, which knew only fields, rows and steps. The counters knew the rest, but were not read.
+
+**Fix.** The allowance is gone. Deciding a promise counts as growth if the vat still mentions it afterwards, apart from the steps that wait for it. A full vat keeps a failed call only if it is small, and one of a few. Otherwise its caller is told, or it is parked if it has none. A result that is already on its way cannot be refused without losing it, which is a [known issue](../../docs/known-issues.md).
+
+**Cost.** A lookup in memory for each turn that writes.
+
+**Test.** `FullVatTest.kept*`, `aFailedOneWayCall*`, `aFullVatCanAnswer*`.
