@@ -17,7 +17,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Long steps | Answers that come to a moving vat's failed pipelines after it has stopped are not weighed. [Some other scans](bounded-steps.md) may lack a bound. |
-| Clocks | Dead members still count among the clocks that are needed. Two dead nodes of four would stop `now()` while kernels commit, and one dead node beside one wrong clock would stop a start. |
 | Compaction | A node that is killed during one may keep its disk full. |
 | `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 

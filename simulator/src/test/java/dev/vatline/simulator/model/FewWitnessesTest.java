@@ -86,6 +86,17 @@ class FewWitnessesTest {
         assertTellsTheTimeWhileCutOff();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "it cannot tell dead nodes from ones that stayed awake",
+            withExceptions = AssertionError.class)
+    void halfOfAClusterTellsTheTimeOnceTheOtherHalfIsDead() {
+        start(World.plan().regions("east").nodesPerRegion(6));
+        world.nodesIn("east").subList(3, 6).forEach(SimulatedNode::crash);
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
     private void assertTellsTheTimeWhileCutOff() {
         var _ = world.isolate("east");
         world.run(Duration.ofSeconds(5));

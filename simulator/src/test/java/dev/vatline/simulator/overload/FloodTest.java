@@ -7,6 +7,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
+import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.overload.Flooder.Flood;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts to get round the overload rules, or to make others pay for a flood. */
 class FloodTest {
@@ -268,12 +270,33 @@ class FloodTest {
     /** The sender's own kernel takes each request at once, and passes it on. */
     @Test
     void aFloodThroughTheDirectoryIsSlowedAndCutLikeAnyOther() {
-        Waterworks works = new Waterworks(SMALL);
+        assertFoundingIsCut(new Waterworks(SMALL), false);
+    }
+
+    @Test
+    void soIsOneThatPausesBetweenItsRequests() {
+        assertFoundingIsCut(
+                new Waterworks(
+                        World.plan()
+                                .replicas(1)
+                                .delays(Duration.ZERO, Duration.ofMillis(40))
+                                .instantDisks(),
+                        SMALL),
+                true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a node that reaches no other sets no timer", withExceptions = AssertionError.class)
+    void andOneThatPausesInARegionOfOneNode() {
+        assertFoundingIsCut(new Waterworks(SMALL), true);
+    }
+
+    private static void assertFoundingIsCut(Waterworks works, boolean pauses) {
         Flooder pump = works.pumpOn(0);
         works.world.isolate("west");
         works.world.isolate("south");
 
-        pump.found(3_000, 10_000);
+        pump.found(3_000, 10_000, pauses);
         works.world.run(Duration.ofMinutes(1));
 
         assertThat(works.backlogs(0)).anyMatch(Backlog::isCut);

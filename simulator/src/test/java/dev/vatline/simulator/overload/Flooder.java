@@ -23,7 +23,7 @@ interface Flooder extends Remote {
     Promise<Void> floodThenOpen(Flooder keeper, Sink beyond, Flood flood);
 
     /** Asks the directory for a new vat in the west every millisecond, with a large argument. */
-    void found(int vats, int bytes);
+    void found(int vats, int bytes, boolean pauses);
 
     /** One call, with nothing else under way. */
     Promise<Integer> ask(Sink sink);

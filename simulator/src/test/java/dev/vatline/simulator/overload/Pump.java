@@ -6,6 +6,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Resolver;
+import java.time.Duration;
 
 final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
     private Resolver<Sink> gate;
@@ -66,14 +67,14 @@ final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
     }
 
     @Override
-    public void found(int vats, int bytes) {
+    public void found(int vats, int bytes, boolean pauses) {
         directory()
                 .create(
                         "new " + vats,
                         Sink.class,
                         Blueprint.of(Counter.class, (Object) new byte[bytes]).inRegion("west"));
         if (vats > 1) {
-            later().found(vats - 1, bytes);
+            (pauses ? after(Duration.ofMillis(1)) : later()).found(vats - 1, bytes, pauses);
         }
     }
 

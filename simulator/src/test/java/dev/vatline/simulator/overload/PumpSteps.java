@@ -5,7 +5,7 @@ import dev.vatline.api.Promise;
 interface PumpSteps {
     Promise<Void> pump(Sink target, Flooder.Flood flood);
 
-    void found(int vats, int bytes);
+    void found(int vats, int bytes, boolean pauses);
 
     void count(Promise<Void> result);
 

@@ -14,6 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three slow machines, in a region each, whose grants have a budget of 2 MiB. */
 class BusyClusterTest {
@@ -24,27 +27,31 @@ class BusyClusterTest {
     /** For each trader. That is two thirds of what the busiest machine can do. */
     private static final double TRADES_PER_SECOND = 30;
 
-    /** The other nodes of each region only confirm the time. */
-    private final World world = World.plan()
-            .nodesPerRegion(3)
-            .replicas(1)
-            .instantDisks()
-            .costs(Costs.TWO_CORES)
-            .turnTimes(_ -> TURN)
-            .settings(Settings.DEFAULT.with(Caps.DEFAULT.forHeap(64 << 20, 1)).withChunkBytes(16 << 10))
-            .start();
-
-    private final Client client = world.client("east");
-    private final List<Trader> traders = IntStream.range(0, TRADERS)
-            .mapToObj(number -> client.await(client.create(
-                    "trader " + number,
-                    Trader.class,
-                    Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS * 3))))
-            .toList();
+    private World world;
+    private Client client;
+    private List<Trader> traders;
     private long mostHeldFrames;
 
     @Test
     void theBacklogOfACutStaysWithItsSendersAndIsWorkedOff() {
+        assertBacklogIsWorkedOff(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "two nodes that are cut off stop their timers, which all catch up at the heal",
+            withExceptions = AssertionError.class)
+    void soIsItInRegionsOfTwoNodes() {
+        assertBacklogIsWorkedOff(2);
+    }
+
+    @Test
+    void soIsItInRegionsOfOneNode() {
+        assertBacklogIsWorkedOff(1);
+    }
+
+    private void assertBacklogIsWorkedOff(int nodesPerRegion) {
+        start(nodesPerRegion);
         traders.forEach(trader -> trader.start(traders, TRADES_PER_SECOND));
         watchFor(1);
         Cut cut = world.isolate("east");
@@ -58,13 +65,36 @@ class BusyClusterTest {
         assertAllSettled();
     }
 
-    @Test
-    void timersThatAskTooMuchDoNotStarveTheWorkThatTheyHaveStarted() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void timersThatAskTooMuchDoNotStarveTheWorkThatTheyHaveStarted(int nodesPerRegion) {
+        start(nodesPerRegion);
         traders.getFirst().start(List.of(traders.getFirst()), 10_000);
         watchFor(3);
 
         assertThat(mostHeldFrames).isBetween(20L, 200L);
         assertAllSettled();
+    }
+
+    /** The other nodes of each region only confirm the time. */
+    private void start(int nodesPerRegion) {
+        world = World.plan()
+                .nodesPerRegion(nodesPerRegion)
+                .replicas(1)
+                .instantDisks()
+                .costs(Costs.TWO_CORES)
+                .turnTimes(_ -> TURN)
+                .settings(
+                        Settings.DEFAULT.with(Caps.DEFAULT.forHeap(64 << 20, 1)).withChunkBytes(16 << 10))
+                .start();
+
+        client = world.client("east");
+        traders = IntStream.range(0, TRADERS)
+                .mapToObj(number -> client.await(client.create(
+                        "trader " + number,
+                        Trader.class,
+                        Blueprint.of(Trader.Saved.class, number).onKernel(number % KERNELS * nodesPerRegion))))
+                .toList();
     }
 
     private void watchFor(int seconds) {
