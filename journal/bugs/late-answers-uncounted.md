@@ -13,10 +13,14 @@
 **Fix.** A call with unresolved promises names its source, and has a row in the kernel where it is: its tab. That kernel sends a `Debit` for each answer, also for those of promises inside answers. The source counts it and replies
 `Debited`. Only then do the bytes join what the call will credit, so no credit can come first. If the call has left meanwhile, they are credited at once, and the call's next kernel asks again.
 
-**Cost.** One more small row for each waiting call that has unresolved promises, and about 15 bytes in its frame. Two lazy frames for each such answer of 16 KiB or more, and a sample of those from 512 bytes. No speed was measured.
+**Cost.** One more small row for each waiting call that has unresolved promises, and about 15 bytes in its frame. Two lazy frames for each such answer of 16 KiB or more, and a sample of the others. No speed was measured.
 A vat that passes one large unresolved result in many waiting calls is now slowed or cut, as it is for a settled one. There is a new table, and new forms of a ticket and a charge. The old forms are still read, and have no tab.
 
-**Left.** A cut refuses only new sends, so calls that were sent before it still get their answers. Answers of under 512 bytes are not counted.
+**Small answers.** At first those of under 512 bytes were not counted. Calls with 100 such promises each then held over twice the hard cap. They are now sampled like the rest.
+
+**Left, with no fix.** A cut refuses only new sends, so calls that were sent before it still get their answers. Take two histories in which a vat sends 100 calls, each with one unresolved promise. In one the answers are empty, and in the other each has 16 MiB.
+No node can tell them apart until the answers exist. In the first, all the calls must be accepted. In the second they then have been too, and an accepted call must be delivered with its promise's value, so 1.6 GiB must be kept somewhere.
+To reserve the largest value for each promise would cut a connection at 64 pipelined calls. The excess is counted, shows in the backlogs, and refuses the sender's next call.
 
 **Test.** `LateAnswersTest`. Random programs have only small answers, so they were also run with every answer counted: 1,600 seeds on bare kernels passed, half of them with moves, and so did 400 simulated clusters with `--abandon`.
 

@@ -63,6 +63,11 @@ public record Caps(
         return nodeBytes / 580;
     }
 
+    /** How many references the answers to a waiting message may bring it. One step delivers them all. */
+    public long lateReferences() {
+        return Math.min(100_000, nodeBytes / 12_000);
+    }
+
     /** How many seams a move may hand over. They all go in one step, which takes a few seconds at the most. */
     public long seamsAtOnce() {
         return Math.min(500_000, nodeBytes / 1000);

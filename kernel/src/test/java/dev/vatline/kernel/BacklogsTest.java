@@ -252,8 +252,8 @@ class BacklogsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a call takes in all its promises' answers at once", withExceptions = AssertionError.class)
     void aCallHasWaitedWhileTheStreamInItGrew() {
+        raiseTo(Versions.SECOND);
         long ann = script.vat("ann", 1);
         long carol = script.vat("carol", 2);
         script.on("start", play -> {

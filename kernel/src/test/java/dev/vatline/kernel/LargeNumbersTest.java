@@ -247,8 +247,8 @@ class LargeNumbersTest {
                 .map(_ -> client.call(ann, value("large")))
                 .toArray();
         LongStream.of(results).forEach(client::await);
-        Outcome.Failure failure = (Outcome.Failure) client.await(
-                client.call(ann, new Value(padded("echo", 20_000).bytes(), results)));
+        Outcome.Failure failure = client.refusal(
+                null, new Act.Send(ann, new Value(padded("echo", 20_000).bytes(), results), Names.NONE));
         assertThat(script.kernel(0).backlogs(1))
                 .as("what is still charged for it")
                 .isEmpty();

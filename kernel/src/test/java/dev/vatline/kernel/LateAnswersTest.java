@@ -123,7 +123,6 @@ class LateAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "answers of under 512 bytes are not counted", withExceptions = AssertionError.class)
     void aProducerOfSmallAnswersIsCutAtTheHardCap() {
         int lines = 100;
         int lineBytes = 450;

@@ -196,26 +196,24 @@ class StreamsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a vat passes on all that it has been told in one frame",
-            withExceptions = AssertionError.class)
-    void aVatPassesOnAStreamThatGrewWhileItWasKept() {
+    void aTurnThatPassesOnAStreamThatHasOutgrownAMessageFailsAndSendsNothing() {
         Press press = new Press();
         long broker = press.script.vat("broker", 1);
-        Act.MakePromise dam = press.client.makePromise();
-        press.script.on(
-                "keep",
-                play -> play.await(play.argument(0), value("offer " + PAGES, play.argument(1), play.argument(2))));
-        press.client.tell(broker, "keep", dam.promise(), press.reader, press.promise(0));
+        press.script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        press.script.on("pass", play -> {
+            play.tell(play.argument(0), "take", play.delivery.state().references()[0]);
+            play.tell(play.argument(0), "after");
+        });
+        press.client.tell(broker, "keep", press.promise(0));
         press.publishPages(true);
         press.script.settle();
-        press.client.resolve(dam, broker);
 
-        press.assertRead(1 + PAGES);
+        assertThat(press.client.ask(broker, "pass", press.reader).toString()).contains("TooLarge");
+        press.assertRead(0);
+        assertThat(press.script.seen).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "a place follows what may be a ring", withExceptions = AssertionError.class)
     void aLateWatchGetsPagesThatShareAnUnresolvedPromise() {
         Press press = new Press();
         press.offerSlowly(1);
@@ -254,7 +252,6 @@ class StreamsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a failure is never left at its home", withExceptions = AssertionError.class)
     void failuresDoNotMakeAWaitingCallOutgrowItsFrame() {
         Press press = new Press();
         Act.MakePromise dam = press.client.makePromise();
@@ -270,7 +267,6 @@ class StreamsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its room is halved at each link", withExceptions = AssertionError.class)
     void aWaitingCallKeepsAllOfASmallStream() {
         Press press = new Press();
         Act.MakePromise dam = press.makeIn(press.script.vat("broker", 1));
@@ -286,6 +282,26 @@ class StreamsTest {
         press.script.rig.clock.runFor(10_000);
 
         assertThat(press.read.size()).isEqualTo(2 * PAGES);
+    }
+
+    @Test
+    void aLateWatchGetsAListOfPromisesThatFailedAtLength() {
+        Press press = new Press();
+        press.offerSlowly(0);
+        press.publish(0, 1000, IntStream.rangeClosed(1, 9000).toArray());
+        Outcome failure = new Outcome.Failure(Outcome.Certainty.THREW, "Refusal", "x".repeat(4000), "test");
+        press.made.stream().skip(1).forEach(pair -> press.client.send(new Act.Resolve(pair.resolver(), failure)));
+
+        press.assertRead(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no place follows it all the way round", withExceptions = AssertionError.class)
+    void aRingOfValuesThatNoFrameCouldHoldIsFreed() {
+        Press press = new Press();
+        IntStream.range(0, 3).forEach(page -> press.publish(page, 9 << 20, (page + 1) % 3));
+
+        press.assertRead(0);
     }
 
     private static Settings withSoftCap(long bytes) {

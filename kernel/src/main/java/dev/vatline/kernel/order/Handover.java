@@ -33,6 +33,7 @@ public final class Handover {
     private final Transit transit;
     private final Relay relay;
     private final Deque<MoveFrame.Answered> answered = new ArrayDeque<>();
+    private final Deque<Envelope> forAnswers = new ArrayDeque<>();
 
     Handover(Links links, Homes homes, Transit transit, Relay relay) {
         this.links = links;
@@ -77,9 +78,12 @@ public final class Handover {
                 call,
                 kernel,
                 Fence.of(last),
-                carrier -> pack(call.steps(), isFirstAdopted, carrier),
+                carrier -> pack(
+                        call.steps(),
+                        isFirstAdopted,
+                        postBehind(carrier, answersTo(call.steps()).size())),
                 frame -> new MoveFrame.Queued(key, frame));
-        return sendAnswered(kernel, position);
+        return sendAnswered(position);
     }
 
     public long send(int kernel, long last, byte[] key, Mail.Told told) {
@@ -88,8 +92,16 @@ public final class Handover {
                 last,
                 carrier -> new MoveFrame.Queued(
                         key,
-                        new MoveFrame.Told(Names.NONE, told.promise(), told.ticket(), pack(told.answer(), carrier))));
-        return sendAnswered(kernel, position);
+                        new MoveFrame.Told(
+                                Names.NONE,
+                                told.promise(),
+                                told.ticket(),
+                                pack(
+                                        told.answer(),
+                                        postBehind(
+                                                carrier,
+                                                answersTo(told.answer()).size())))));
+        return sendAnswered(position);
     }
 
     private long send(int kernel, long last, Function<Carrier, Frame> frame) {
@@ -97,14 +109,26 @@ public final class Handover {
         return envelope.fill(frame.apply(Carrier.of(envelope)));
     }
 
-    private long sendAnswered(int kernel, long last) {
-        long position = last;
-        while (!answered.isEmpty()) {
-            MoveFrame.Answered next = answered.remove();
-            position = send(
-                    kernel, position, carrier -> new MoveFrame.Answered(next.ticket(), pack(next.answer(), carrier)));
+    /** Posts the frames for a message's answers, and returns the last. New answers follow that, or they would take the others' room. */
+    private Carrier postBehind(Carrier message, int answers) {
+        Carrier last = message;
+        for (int i = 0; i < answers; i++) {
+            forAnswers.add(links.post(last.kernel(), Fence.of(last.position()), true));
+            last = Carrier.of(forAnswers.getLast());
         }
-        return position;
+        return last;
+    }
+
+    private long sendAnswered(long message) {
+        if (forAnswers.isEmpty()) {
+            return message;
+        }
+        Carrier last = Carrier.of(forAnswers.getLast());
+        while (!forAnswers.isEmpty()) {
+            MoveFrame.Answered next = answered.remove();
+            forAnswers.remove().fill(new MoveFrame.Answered(next.ticket(), pack(next.answer(), last)));
+        }
+        return last.position();
     }
 
     private Steps pack(Steps steps, boolean isFirstAdopted, Carrier carrier) {

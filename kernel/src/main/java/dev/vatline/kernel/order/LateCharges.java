@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.flow.Window;
@@ -49,9 +48,9 @@ final class LateCharges {
         return charge.tab();
     }
 
-    /** Notes an answer for one of a call's tickets. A small one weighs little beside the rows that were kept for it. */
+    /** Notes an answer for one of a call's tickets. */
     void add(long tab, long ticket, long answerBytes) {
-        Charge row = tab == Names.NONE || answerBytes < Limits.SHARED_BYTES ? null : tabs.peek(tab, 0);
+        Charge row = tab == Names.NONE ? null : tabs.peek(tab, 0);
         if (row != null) {
             owe(row, Window.sample(answerBytes, caps.softBytes(), Names.serial(ticket)));
         }

@@ -41,7 +41,7 @@ final class Lookahead {
 
     void take(Answer answer) {
         greatest = Math.max(greatest, greatestIn(answer));
-        bytes += answer.sizeBytes();
+        bytes += Rooms.sizeOf(answer);
     }
 
     void write(Encoder out) {

@@ -216,8 +216,8 @@ public final class Places {
         // A promise that leads to no other can be in no ring, so any number of those may be left at their homes.
         boolean isExcess = greatest == Names.NONE
                 && !(answer.outcome() instanceof Outcome.Reference)
-                && Transit.isLeftAtHome(answer, transit.roomBytes() - ahead.bytes);
-        if (isExcess) {
+                && transit.rooms.isExcess(answer, ahead.bytes);
+        if (isExcess || Rooms.fillsFrame(answer, ahead.bytes)) {
             adoption.unwatch(holder, promise, answer);
         } else if (greatest > ahead.greatest && !hasStopped(holder, ahead)) {
             ahead.stop = promise;

@@ -37,6 +37,9 @@ public record Relay(
     /** After this many tail calls in a row, a place waits for the final value and pins no more forwarders. */
     static final int PINNED_TAIL_CALLS = 256;
 
+    /** A turn's message is checked before its references are packed, so they may take it past the limit. A link takes more still. */
+    private static final int MOST_PACKED_BYTES = Limits.PACKET_BYTES - (4 << 20);
+
     /** A call that lacks only its position and its reply. */
     record Draft(
             Handle through,
@@ -63,7 +66,7 @@ public record Relay(
     long post(Draft draft, Reply reply) {
         Envelope envelope = handles.post(draft.through, draft.order);
         Steps steps = draft.steps.apply(Carrier.of(envelope));
-        if (steps.sizeBytes() > Limits.FRAME_BYTES || links.isAbandoned(draft.through.home)) {
+        if (steps.sizeBytes() > MOST_PACKED_BYTES || links.isAbandoned(draft.through.home)) {
             envelope.fill(draft.wrapping.apply(new Frame.Count(draft.through.name, 0)));
             transit.discard(steps);
             replies.credit(draft.context.charge());

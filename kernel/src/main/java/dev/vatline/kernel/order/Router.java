@@ -200,7 +200,7 @@ public final class Router {
                 places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
             }
         } else if (frame instanceof MoveFrame.Told told) {
-            transit.admit(told.answer().copies());
+            transit.admit(told.answer());
         }
     }
 
@@ -288,7 +288,7 @@ public final class Router {
 
     private void resolve(Frame.Resolve resolve) {
         if (resolve.resolution() instanceof Answer answer) {
-            transit.admit(answer.copies());
+            transit.admit(answer);
         }
         places.decide(exports.takePromise(resolve.target()), resolve.resolution(), false);
     }

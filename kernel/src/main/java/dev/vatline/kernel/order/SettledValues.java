@@ -25,6 +25,11 @@ public final class SettledValues {
         return value.sizeBytes() + withCopies > Limits.FRAME_BYTES - SPARE_BYTES;
     }
 
+    /** A message's size with the values of its settled promises, or some size over the limit on that. */
+    public static long messageBytes(Value message, LongFunction<@Nullable Outcome> outcomes) {
+        return message.sizeBytes() + sizeUpTo(message.references(), outcomes, Limits.FRAME_BYTES);
+    }
+
     /**
      * Reads no value's bytes.
      *

@@ -187,11 +187,14 @@ public final class Survey extends Tally {
         Space.CONNECTION_WAITERS.forEach(rows, (key, _) -> paths.answer(key.minor(), key.minor()));
         Space.TABS.forEach(rows, (_, in) -> charge(Charge.read(in)));
         Space.TICKETS.forEach(rows, (key, in) -> {
-            admittedTickets.add(key.major());
-            switch (Ticket.read(in)) {
+            Ticket ticket = Ticket.read(in);
+            if (!(ticket instanceof Ticket.Room)) {
+                admittedTickets.add(key.major());
+            }
+            switch (ticket) {
                 case Ticket.Loose loose -> paths.copy(id, loose.copy());
                 case Ticket.Owned _ -> ownedTickets.put(key.major(), id);
-                case Ticket.Answered _, Ticket.Unwatched _ -> {}
+                case Ticket.Answered _, Ticket.Unwatched _, Ticket.Room _ -> {}
             }
         });
         return links.abandonedBy(id).keySet().equals(abandoned);

@@ -53,15 +53,24 @@ public sealed class Tally permits Survey {
                 carry(call.steps());
             }
         });
+        Map<Long, Long> rooms = new TreeMap<>();
+        Map<Long, Long> sharers = new HashMap<>();
         Space.TICKETS.forEach(rows, (key, in) -> {
-            tickets.merge(key.major(), -1L, Long::sum);
-            switch (Ticket.read(in)) {
-                case Ticket.Loose loose -> hold(loose.copy().name(), 1);
+            Ticket ticket = Ticket.read(in);
+            tickets.merge(key.major(), ticket instanceof Ticket.Room ? 0L : -1L, Long::sum);
+            switch (ticket) {
+                case Ticket.Loose loose -> {
+                    hold(loose.copy().name(), 1);
+                    sharers.merge(loose.room(), 1L, Long::sum);
+                }
+                case Ticket.Room room -> rooms.put(key.major(), room.loose());
                 case Ticket.Unwatched(long promise) -> hold(promise, 1);
                 case Ticket.Answered(Answer answer) -> carry(answer.copies());
                 case Ticket.Owned _ -> {}
             }
         });
+        rooms.forEach((room, loose) ->
+                expect(loose.equals(sharers.get(room)), room, "has a room that miscounts its tickets"));
     }
 
     /** The vat of an object whose kernel has been read, or {@code otherwise}. */

@@ -19,7 +19,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,64 +29,73 @@ public final class Transit {
     private final Handles handles;
     private final LateCharges lateCharges;
     private final Table<Ticket> tickets;
-    private final long roomBytes;
+    final Rooms rooms;
 
     Transit(Store store, Caps caps, Handles handles, LateCharges lateCharges) {
-        roomBytes = Math.min(Limits.FRAME_BYTES / 2, caps.softBytes());
         this.lateCharges = lateCharges;
         this.store = store;
         this.handles = handles;
         tickets = store.table(Space.TICKETS, Ticket::write, Ticket::read);
-    }
-
-    /** The size up to which a waiting call, or a place's value, takes in the answers for its promises. */
-    long roomBytes() {
-        return roomBytes;
-    }
-
-    /**
-     * Whether an answer is too large to take in. A failure is always taken. No home would tell of a loss again, and a failed
-     * place may keep an undone call, which must not keep that place in turn.
-     */
-    static boolean isLeftAtHome(Answer answer, long roomBytes) {
-        return answer.sizeBytes() > roomBytes && !(answer.outcome() instanceof Outcome.Failure);
+        rooms = new Rooms(tickets, caps);
     }
 
     /** Gets ready for the answers to the promises in a frame that has just passed. */
-    void admit(List<Copy> copies) {
-        admit(copies, Names.NONE, Ticket.UNLIMITED);
+    void admit(Answer answer) {
+        if (Copy.hasTickets(answer.copies())) {
+            admit(answer.copies(), Names.NONE, Names.NONE, answer.sizeBytes());
+        }
     }
 
     void admit(Call call) {
         long tab = lateCharges.open(call.context().charge());
         if (call.steps().hasTickets()) {
-            List<Copy> copies = new ArrayList<>();
-            call.steps().toList().forEach(parcel -> copies.addAll(parcel.copies()));
-            boolean isLimited = store.version() >= Versions.SECOND;
-            admit(copies, tab, isLimited ? share(roomBytes - call.steps().sizeBytes(), copies) : Ticket.UNLIMITED);
+            admit(copiesOf(call.steps()), tab, Names.NONE, call.steps().sizeBytes());
         }
     }
 
-    private static long share(long bytes, List<Copy> copies) {
-        return Math.max(0, bytes)
-                / copies.stream().filter(Copy.OfPromise.class::isInstance).count();
+    /** The promises in a loose copy's answer wait in the same message. */
+    void admit(long ticket, Answer answer) {
+        if (Copy.hasTickets(answer.copies())
+                && tickets.peek(ticket, 0) instanceof Ticket.Loose(Copy _, long tab, long room)) {
+            admit(answer.copies(), tab, room, answer.sizeBytes());
+        } else {
+            admit(answer);
+        }
     }
 
-    private void admit(List<Copy> copies, long tab, long shareBytes) {
-        for (int i = 0; i < copies.size(); i++) {
-            if (copies.get(i) instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
-                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise, tab, shareBytes));
+    private void admit(List<Copy> copies, long tab, long knownRoom, long messageBytes) {
+        long room = knownRoom;
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
+                if (room == Names.NONE && store.version() >= Versions.SECOND) {
+                    room = promise.ticket();
+                    rooms.open(room, messageBytes);
+                }
+                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise, tab, room));
+                rooms.share(room, 1);
             }
         }
     }
 
-    /** The promises in a loose copy's answer wait in the same call. */
-    void admit(long ticket, Answer answer) {
-        List<Copy> copies = answer.copies();
-        if (Copy.hasTickets(copies) && tickets.peek(ticket, 0) instanceof Ticket.Loose(Copy _, long tab, long room)) {
-            admit(copies, tab, room == Ticket.UNLIMITED ? room : share(room - answer.sizeBytes(), copies));
-        } else {
-            admit(copies);
+    private static List<Copy> copiesOf(Steps steps) {
+        List<Copy> copies = new ArrayList<>();
+        steps.toList().forEach(parcel -> copies.addAll(parcel.copies()));
+        return copies;
+    }
+
+    /** Has a chain leave all further answers at their homes, until it moves. It needs cluster version 5. */
+    public void stopGrowth(Steps steps) {
+        List<Copy> copies = copiesOf(steps);
+        answersTo(copies).forEach(answer -> copies.addAll(answer.copies()));
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfPromise promise
+                    && tickets.peek(promise.ticket(), 0) instanceof Ticket.Loose loose) {
+                if (loose.room() == Names.NONE) {
+                    tickets.put(promise.ticket(), 0, new Ticket.Loose(loose.copy(), loose.tab(), promise.ticket()));
+                } else {
+                    rooms.close(loose.room());
+                }
+            }
         }
     }
 
@@ -99,15 +107,17 @@ public final class Transit {
             }
             case Ticket.Loose(Copy.OfPromise copy, long tab, long room) -> {
                 lateCharges.add(tab, ticket, answer.sizeBytes());
-                if (isLeftAtHome(answer, room)) {
+                if (!rooms.fits(room, answer)) {
                     tickets.put(ticket, 0, new Ticket.Unwatched(copy.name()));
                     discard(answer.copies());
                 } else {
                     tickets.put(ticket, 0, new Ticket.Answered(answer));
+                    rooms.take(room, answer);
                     handles.drop(handles.open(Handle.of(copy)));
                 }
+                rooms.share(room, -1);
             }
-            case Ticket.Answered _, Ticket.Unwatched _ -> discard(answer.copies());
+            case Ticket.Answered _, Ticket.Unwatched _, Ticket.Room _ -> discard(answer.copies());
             case null -> discard(answer.copies());
         }
         return null;
@@ -137,17 +147,24 @@ public final class Transit {
 
     @Nullable
     Ticket take(long ticket) {
-        return tickets.remove(ticket, 0);
+        Ticket taken = tickets.remove(ticket, 0);
+        if (taken instanceof Ticket.Loose loose) {
+            rooms.share(loose.room(), -1);
+        }
+        return taken;
     }
 
     /** Keeps the answer that a copy had got in another kernel. Its count was given up there. */
     void restore(long ticket, Answer answer) {
         admit(ticket, answer);
-        tickets.put(ticket, 0, new Ticket.Answered(answer));
+        if (tickets.put(ticket, 0, new Ticket.Answered(answer)) instanceof Ticket.Loose loose) {
+            rooms.take(loose.room(), answer);
+            rooms.share(loose.room(), -1);
+        }
     }
 
     void forget(long ticket) {
-        tickets.remove(ticket, 0);
+        var _ = take(ticket);
     }
 
     /** Removes a chain's tickets, and leaves its counts for a survey to find. A lost kernel may have given some up already. */
@@ -186,7 +203,7 @@ public final class Transit {
             if (!(collected.get(i) instanceof Copy.OfPromise promise)) {
                 continue;
             }
-            Ticket ticket = tickets.remove(promise.ticket(), 0);
+            Ticket ticket = take(promise.ticket());
             if (ticket instanceof Ticket.Unwatched && watchesAgain) {
                 collected.set(i, move(promise, new Carrier(store.kernel(), Position.NONE)));
             } else if (ticket instanceof Ticket.Answered(Answer answer)) {

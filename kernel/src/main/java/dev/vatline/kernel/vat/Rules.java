@@ -109,6 +109,13 @@ public final class Rules {
                 }
                 check(send.message());
                 carry(send.message().references());
+                // A host only passes on what others have sent, and must go on whatever that has grown to.
+                if (breach == null && sizeBytes <= caps.turnBytes() && !Names.isHost(actor.object())) {
+                    limit(
+                            "a message's size in bytes, with the settled promises that it mentions,",
+                            SettledValues.messageBytes(send.message(), this::settled),
+                            Limits.FRAME_BYTES);
+                }
                 if (send.result() != Names.NONE) {
                     make(send.result(), Names.Kind.PROMISE);
                 }
