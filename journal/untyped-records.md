@@ -5,11 +5,11 @@ a rest in a generic queue, in a saved web call, or on the way through the gatewa
 
 **The rule.** Fields carry what is known of their form, and a reader that cannot know refuses.
 
-- A record that is read as plain data is a `PlainRecord`, and is written back as the record that it was.
+- A record that is read as plain data is a `PlainRecord`, and is written back as a map, with its form and, if that is known, [its class](bugs/held-record-is-migrated-as-another.md).
 - JSON has no form, but has a date. The registry notes at each switch what every changed record had been, and when, in a `RecordHistory`. It goes to the kernels with the installation.
   JSON that was valid at its date is read as if that version's class had written it.
 - A date is a span of time, and a map is refused if it fits two forms within it. An edit leaves the span open at its end, and drops a record's form.
-- A result that JavaScript passes on is JSON, with a span from its call to its passing. Keeping its form was tried, and was wrong: a form belongs to a class, and JavaScript has none.
+- A result that JavaScript passes on is JSON, with a span from its call to its passing. Keeping its form for any reader was tried, and was wrong: a form belongs to a class.
 - A map with neither is refused if it fits an earlier form.
 
 ## Options
@@ -30,8 +30,6 @@ Nodes agree on it only within a second, so a change of records waits that long b
 
 ## What it does not end
 
-- Only something with the record's class can migrate it. A vat that returns a settled `Promise<T>` now does. But a promise inside a result, a promise whose outcome the vat has not been told, and a record
+- Only something with the record's class can migrate it. A vat that returns a settled `Promise<T>` does, alone or inside a result. But a promise whose outcome the vat has not been told, a key's kept result, and a record
   that is kept as an `Object` are shown to the web in the form that wrote them. Showing `"@form"` would change what present callers get.
-  JavaScript passes them on as it is shown them.
-- A record does not say which class wrote it. One that a vat holds as an `Object`, and passes for a record of another class, goes through that class's migrations.
 - The history starts at cluster version 5, since 0.4.0's hosts refuse another argument to `install`.

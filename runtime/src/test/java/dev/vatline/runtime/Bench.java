@@ -75,7 +75,7 @@ public final class Bench implements Delivery {
     }
 
     public Turn call(long target, String method, Object... arguments) {
-        return deliver(target, Values.message(method, Arrays.asList(arguments), scope));
+        return deliver(target, Values.plainMessage(method, Arrays.asList(arguments), scope));
     }
 
     public Turn callAs(Grant client, long host, String method, Object... arguments) {

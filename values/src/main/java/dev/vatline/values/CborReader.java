@@ -164,16 +164,21 @@ final class CborReader {
         if (mark <= 0 || bytes[mark] != (byte) Cbor.DATES_MARK) {
             return null;
         }
-        CborReader value = new CborReader(bytes);
-        value.next();
-        value.skip();
-        if (value.offset >= mark) {
+        int length = lengthOfItem(bytes);
+        if (length >= mark) {
             return null;
         }
         CborReader dates = new CborReader(bytes);
-        dates.offset = value.offset;
+        dates.offset = length;
         dates.next();
         return dates;
+    }
+
+    static int lengthOfItem(byte[] bytes) {
+        CborReader value = new CborReader(bytes);
+        value.next();
+        value.skip();
+        return value.offset;
     }
 
     boolean fitsLong() {

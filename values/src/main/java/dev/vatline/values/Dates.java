@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /**
  * When the maps of one value were spelt out in JSON. A date holds from its offset to the next one's, so most values have one.
- * They are written after the value, where a reader that knows nothing of them never looks.
+ * They are written after the value, where a reader that knows nothing of them never looks. Its {@link Writers} are in the same list.
  */
 final class Dates {
     static final long NONE = 0;
@@ -26,16 +26,22 @@ final class Dates {
 
     private final NavigableMap<Integer, Span> fromOffset = new TreeMap<>();
 
+    final Writers writers = new Writers();
+
     static Dates of(CborReader value) {
         Dates dates = new Dates();
         CborReader in = value.atDates();
         while (in != null && in.next() != ItemKind.END) {
-            if (in.token() != ItemKind.WHOLE || dates.fromOffset.size() > Cbor.MAX_ITEMS) {
+            if (in.token() != ItemKind.WHOLE || dates.fromOffset.size() + dates.writers.count() > Cbor.MAX_ITEMS) {
                 throw malformed();
             }
             int offset = (int) in.longValue();
             long fromMillis = nextNumber(in);
-            dates.fromOffset.put(offset, new Span(fromMillis, fromMillis + nextNumber(in)));
+            if (fromMillis < 0) {
+                dates.writers.put(offset, (int) ~fromMillis, (int) nextNumber(in));
+            } else {
+                dates.fromOffset.put(offset, new Span(fromMillis, fromMillis + nextNumber(in)));
+            }
         }
         return dates;
     }
@@ -64,7 +70,8 @@ final class Dates {
     }
 
     void write(CborWriter out) {
-        out.head(Cbor.LIST, 3L * fromOffset.size());
+        out.head(Cbor.LIST, 3L * (fromOffset.size() + writers.count()));
+        writers.write(out);
         fromOffset.forEach((offset, date) -> {
             out.number(offset.longValue());
             out.number(date.fromMillis());

@@ -8,8 +8,9 @@ import java.util.Set;
  * What a program had in a record's place until an upgrade or a rollback. JSON from before then was written for that.
  *
  * @param required the components that are not optional
+ * @param writer stands for its class's name
  */
-public record EarlierForm(long untilMillis, int form, List<String> components, List<String> required) {
+public record EarlierForm(long untilMillis, int form, List<String> components, List<String> required, int writer) {
     public static EarlierForm of(RecordShape shape, long untilMillis) {
         List<String> names = shape.record().names();
         List<String> required = new ArrayList<>();
@@ -18,7 +19,12 @@ public record EarlierForm(long untilMillis, int form, List<String> components, L
                 required.add(names.get(i));
             }
         }
-        return new EarlierForm(untilMillis, shape.record().form(), List.copyOf(names), List.copyOf(required));
+        return new EarlierForm(
+                untilMillis,
+                shape.record().form(),
+                List.copyOf(names),
+                List.copyOf(required),
+                shape.record().writer());
     }
 
     /** Whether JSON with these keys would have been accepted. */

@@ -25,9 +25,11 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
     public Object read(ValueReader in) {
         PlainRecord plain = isPlainData() && in.isFields() ? PlainRecord.at(in) : null;
         if (plain != null) {
+            int offset = in.cbor().start();
             var _ = fill(plain, in);
+            plain.noteWriter(in.writers().at(offset, Writers.group(plain.keySet())));
             plain.noteOriginal();
-            return plain;
+            return plain.writer() != Writers.NONE || plain.isDated() ? plain : new LinkedHashMap<>(plain);
         }
         int tag = in.cbor().tag();
         Map<@Nullable Object, @Nullable Object> map = empty(tag);

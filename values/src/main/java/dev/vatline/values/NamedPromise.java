@@ -34,18 +34,21 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         value = Scalar.ANY;
     }
 
-    /** Takes no parameters if they are not known. */
+    /** Takes no declaration if that is not known. */
     static @Nullable NameHandle send(
-            NameHandle target, String method, List<?> arguments, List<Shape> parameters, boolean hasResult) {
+            NameHandle target, String method, List<?> arguments, @Nullable RemoteMethod declared) {
+        List<Shape> parameters = declared == null ? List.of() : declared.parameters();
         Scope scope = target.scope();
         try {
-            Value message = Values.message(method, arguments, scope);
+            Value message = declared == null || declared.takesPlainData()
+                    ? Values.plainMessage(method, arguments, scope)
+                    : Values.message(method, arguments, scope);
             if (scope.learnsTypes() && mentionsResolver(message)) {
                 for (int i = 0; i < parameters.size(); i++) {
                     LearnedType.teach(arguments.get(i), parameters.get(i));
                 }
             }
-            if (hasResult) {
+            if (declared == null || declared.hasResult()) {
                 return scope.call(target, message);
             }
             scope.tell(target, message);
@@ -71,22 +74,37 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
 
     /** Itself, or its value if that needs a migration, which a caller who has no types could not run. */
     Outcome asResult(Scope scope) {
+        Object migrated = migrated(scope);
         Outcome itself = new Outcome.Reference(scope.mention(handle));
+        try {
+            return migrated == null ? itself : new Outcome.Data(Values.encode(migrated, scope));
+        } catch (ValueException _) {
+            // It has outgrown a value, and a caller with types can still read the old one.
+            return itself;
+        }
+    }
+
+    /** Its value, if the vat knows that and it needs a migration. */
+    @Nullable
+    Object migrated(Scope scope) {
         if (!(value instanceof Scalar)
                 && scope.knowsValueOf(handle)
                 && Shapes.anyPart(
                         value,
                         part -> part instanceof RecordShape record
                                 && record.record().form() > 1)
-                && outcome() instanceof Outcome.Data(Value saved)) {
+                && outcome() instanceof Outcome.Data(Value saved)
+                && saved.bytes().length > 0) {
             try {
-                Value migrated = Values.encode(Values.decode(saved, value, scope, UnknownComponents.REFUSE), scope);
-                return migrated.equals(saved) ? itself : new Outcome.Data(migrated);
+                ValueReader in = ValueReader.open(saved, scope);
+                in.onUnknown(UnknownComponents.REFUSE);
+                Object read = in.value(value);
+                return in.hasMigrated() ? read : null;
             } catch (ValueException _) {
                 // This version cannot read it, but its caller may.
             }
         }
-        return itself;
+        return null;
     }
 
     /** Says that another promise has been forwarded to this one. */
@@ -144,7 +162,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             };
         }
         RemoteMethod remote = ((Shape.RemoteOf) value).methods().method(method);
-        NameHandle result = send(handle, remote.name(), list, remote.parameters(), remote.hasResult());
+        NameHandle result = send(handle, remote.name(), list, remote);
         return result == null ? null : remote.result(result);
     }
 

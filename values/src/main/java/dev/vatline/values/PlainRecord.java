@@ -9,16 +9,15 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fields that were read without their type. They remember the form of the record that wrote them, or else when JSON spelt
+ * Fields that were read without their type. They remember the class and the form of the record that wrote them, or else when JSON spelt
  * them out, so that whoever reads them as a record at last can still migrate them. An edit may have been made for any later
  * form, so after one they remember only how old they are at most.
  */
 @SuppressWarnings("serial")
 public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable Object> {
-    private static final int SPELT_OUT = 0;
-
     private final int form;
     private final Dates.Span date;
+    private int writer;
 
     /** What it held when it was read. Null while it is being filled. */
     private @Nullable List<@Nullable Object> original;
@@ -26,7 +25,8 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
     /** Setting a field is an edit even if its value stays the same, since its meaning may not. */
     private boolean wasSet;
 
-    private PlainRecord(int form, Dates.Span date) {
+    private PlainRecord(int writer, int form, Dates.Span date) {
+        this.writer = writer;
         this.form = form;
         this.date = date;
     }
@@ -38,23 +38,33 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
 
     /** An empty one for fields that may be meant for any version that ran between these times. */
     public static PlainRecord speltOutBetween(long fromMillis, long toMillis) {
-        return new PlainRecord(SPELT_OUT, Dates.Span.of(fromMillis, toMillis));
+        return new PlainRecord(Writers.NONE, 1, Dates.Span.of(fromMillis, toMillis));
     }
 
     /** An empty one for the fields that have just started. Null if there is nothing to remember of them. */
     static @Nullable PlainRecord at(ValueReader in) {
         if (!in.cbor().isCounted()) {
-            return new PlainRecord(in.form(), Dates.Span.ANY);
+            return new PlainRecord(Writers.UNNAMED, in.form(), Dates.Span.ANY);
         }
-        return in.date().equals(Dates.Span.ANY) ? null : new PlainRecord(SPELT_OUT, in.date());
+        boolean mayBeRecord = in.form() > 1
+                || (in.cbor().tag() != Cbor.SORTED_TAG && !in.writers().isEmpty());
+        return mayBeRecord || !in.date().equals(Dates.Span.ANY)
+                ? new PlainRecord(in.form() > 1 ? Writers.UNNAMED : Writers.NONE, in.form(), in.date())
+                : null;
     }
 
     /** An empty map for a copy of this one. */
     public PlainRecord emptied() {
-        return isEdited() ? new PlainRecord(SPELT_OUT, date.orLater()) : new PlainRecord(form, date);
+        return isEdited() ? new PlainRecord(Writers.NONE, 1, date.orLater()) : new PlainRecord(writer, form, date);
     }
 
-    public boolean isDated() {
+    /** The same, for a copy that any class but its own is to read as JSON from between these times. */
+    public PlainRecord emptiedAsJson(long fromMillis, long toMillis) {
+        PlainRecord copy = emptied();
+        return isDated() ? copy : new PlainRecord(copy.writer, copy.form, Dates.Span.of(fromMillis, toMillis));
+    }
+
+    boolean isDated() {
         return !date.equals(Dates.Span.ANY);
     }
 
@@ -83,7 +93,15 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
     }
 
     boolean isInItsForm() {
-        return form != SPELT_OUT && !isEdited();
+        return writer != Writers.NONE && !isEdited();
+    }
+
+    void noteWriter(int noted) {
+        writer = noted == Writers.NONE ? writer : noted;
+    }
+
+    int writer() {
+        return writer;
     }
 
     int form() {

@@ -156,8 +156,57 @@ public final class RecordShape implements Shape {
         } else if (!in.cbor().isCounted()) {
             return readForm(in, form);
         }
+        int writer = in.writers().isEmpty()
+                ? Writers.NONE
+                : in.writers().at(in.cbor().start(), Writers.group(in.cbor().fieldNames()));
+        if (writer != Writers.NONE || in.form() > 1) {
+            if (isOwn(writer, in)) {
+                return readForm(in, form);
+            } else if (in.date().equals(Dates.Span.ANY)) {
+                return readStranger(in, form, writer);
+            }
+        }
         EarlierForm meant = meantForm(in);
         return meant == null ? readFields(in, true) : readForm(in, meant.form());
+    }
+
+    /** Whether plain data was written by this class, under any of its names, or by one whose place it took. */
+    private boolean isOwn(int writer, ValueReader in) {
+        return lineage().stream().anyMatch(each -> switch (each) {
+            case SealedShape sealed -> sealed.caseAt(in) != null;
+            case RecordShape own
+            when writer > Writers.UNNAMED ->
+                writer == Writers.named(own.type.getSimpleName())
+                        || in.earlierForms(own.type).stream().anyMatch(earlier -> earlier.writer() == writer);
+            case RecordShape own ->
+                own.record.tag() != null
+                        && Objects.equals(own.record.tag(), in.cbor().findText(SealedShape.TYPE));
+            default -> false;
+        });
+    }
+
+    /** Plain data from a class with another name. That may be another record, or a client's own class for any form of this one. */
+    private Object readStranger(ValueReader in, int form, int writer) {
+        Set<String> keys = in.cbor().fieldNames();
+        boolean mayBeOwn = form < record.form()
+                ? migrations().get(form - 1).earlier() instanceof RecordShape earlier && earlier.hasHad(keys, type)
+                : form > record.form()
+                        && (writer <= Writers.UNNAMED
+                                || in.earlierForms(type).stream().anyMatch(later -> later.form() == form));
+        if (mayBeOwn) {
+            throw ValueException.wrongType("this record may be form " + form + " of " + describe()
+                    + ", or of another class, and nothing says which: read it as its own class, and pass a "
+                    + describe());
+        }
+        return readFields(in, true);
+    }
+
+    /** Whether these can be its keys in some form. It is what a migration of the successor takes. */
+    private boolean hasHad(Set<String> keys, Class<?> successor) {
+        return (type != successor && record.form() > 1)
+                || keys.stream()
+                        .allMatch(key ->
+                                key.equals(Cbor.TYPE_FIELD) || record.names().contains(key));
     }
 
     /** The earlier form that a map was spelt out for. Null if it can only be meant for the present one. */
@@ -198,6 +247,7 @@ public final class RecordShape implements Shape {
                 ? fields.readFields(in, false)
                 : in.value(migration.earlier());
         in.onUnknown(outer);
+        in.noteMigration();
         Object migrated = migration.run(null, old);
         if (migrated == null) {
             throw ValueException.wrongType("a migration of " + describe() + " returned null");

@@ -20,6 +20,8 @@ public final class RecordType {
     private final LabelSet labels;
     private final FieldAccess fields;
     private final int form;
+    private final int writer;
+    private final int group;
     private final boolean isPlain;
     private final Invoker constructor;
 
@@ -44,6 +46,8 @@ public final class RecordType {
                 parameters[i] = components[i].getType();
             }
             labels = new LabelSet(names);
+            writer = Writers.of(type);
+            group = tag == null ? Writers.group(names) : Writers.with(Writers.group(names), Cbor.TYPE_FIELD);
             fields = new FieldAccess(declared);
             constructor = new Invoker(type.getDeclaredConstructor(parameters));
         } catch (ReflectiveOperationException error) {
@@ -63,6 +67,11 @@ public final class RecordType {
     /** Its {@linkplain dev.vatline.api.Migration form}. */
     int form() {
         return form;
+    }
+
+    /** See {@link Writers}. */
+    int writer() {
+        return writer;
     }
 
     /** The name that it has as a case of a sealed interface. */
@@ -98,6 +107,11 @@ public final class RecordType {
     }
 
     void write(Object record, List<Unknown> unknown, ValueWriter out) {
+        int keys = group;
+        for (int i = 0; i < unknown.size(); i++) {
+            keys = Writers.with(keys, unknown.get(i).name());
+        }
+        out.noteClass(keys, writer);
         out.startFields(form);
         if (tag != null) {
             out.field(SealedShape.TYPE, 0, tag);

@@ -79,7 +79,7 @@ public final class References {
         if (handle == null) {
             throw new IllegalArgumentException("the target is not a reference");
         }
-        NameHandle result = NamedPromise.send(handle, method, arguments, List.of(), true);
+        NameHandle result = NamedPromise.send(handle, method, arguments, null);
         return new NamedPromise<>(Objects.requireNonNull(result), Scalar.ANY);
     }
 }

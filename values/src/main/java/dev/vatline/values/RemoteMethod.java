@@ -21,6 +21,7 @@ public final class RemoteMethod {
     private final List<Shape> parameters = new ArrayList<>();
     private final @Nullable Shape result;
     private final Executable executable;
+    private final boolean takesPlainData;
 
     private final Invoker invoker;
 
@@ -38,6 +39,13 @@ public final class RemoteMethod {
         } catch (ValueException error) {
             throw error.in(label);
         }
+        takesPlainData = executable.getDeclaringClass().getTypeParameters().length > 0
+                || parameters.stream().anyMatch(each -> Shapes.anyPart(each, part -> part == Scalar.ANY));
+    }
+
+    /** Whether its receiver may read an argument without its type. */
+    boolean takesPlainData() {
+        return takesPlainData;
     }
 
     public static RemoteMethod of(Constructor<?> constructor) {

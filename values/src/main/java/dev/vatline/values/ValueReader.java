@@ -22,6 +22,7 @@ public final class ValueReader {
     private int items;
     private @Nullable String fieldName;
     private boolean isSaved;
+    private boolean hasMigrated;
     private @Nullable SharedValues shared;
     private @Nullable Dates dates;
     private UnknownComponents unknown = UnknownComponents.SKIP;
@@ -58,6 +59,14 @@ public final class ValueReader {
 
     boolean isSaved() {
         return isSaved;
+    }
+
+    void noteMigration() {
+        hasMigrated = true;
+    }
+
+    boolean hasMigrated() {
+        return hasMigrated;
     }
 
     boolean mayBeOfALaterVersion() {
@@ -102,8 +111,16 @@ public final class ValueReader {
 
     /** When the map that has just started was spelt out. */
     Dates.Span date() {
+        return dates().at(in.start());
+    }
+
+    Writers writers() {
+        return dates().writers;
+    }
+
+    private Dates dates() {
         dates = dates == null ? Dates.of(in) : dates;
-        return dates.at(in.start());
+        return dates;
     }
 
     List<EarlierForm> earlierForms(Class<?> record) {

@@ -50,6 +50,9 @@ public final class ValueWriter {
     private boolean keepsSharing;
     private boolean isSent;
     private boolean isCall;
+    private boolean namesClasses;
+    private boolean migratesPromises;
+    private boolean hasMigratedPromises;
     private @Nullable Repeats repeats;
     private @Nullable Dates dates;
     private long ownDateMillis;
@@ -170,6 +173,7 @@ public final class ValueWriter {
         out.text(field.name());
         if (dates != null) {
             dates.note(out.size(), Dates.Span.ANY);
+            dates.writers.endAt(out.size());
         }
         CborReader in = new CborReader(field.value().bytes());
         in.next();
@@ -232,12 +236,34 @@ public final class ValueWriter {
         } else if (value instanceof Double number) {
             out.number(number.doubleValue());
         } else if (value instanceof NamedPromise<?> promise) {
-            reference(promise.handle());
+            promise(promise);
         } else if (value == null) {
             out.single(Cbor.NULL);
         } else {
             otherValue(value);
         }
+    }
+
+    private void promise(NamedPromise<?> promise) {
+        Object migrated = migratesPromises ? promise.migrated(scope) : null;
+        if (migrated == null) {
+            reference(promise.handle());
+        } else {
+            // A promise inside that value may lead back to this one.
+            migratesPromises = false;
+            hasMigratedPromises = true;
+            settled(migrated);
+            migratesPromises = true;
+        }
+    }
+
+    /** Has each promise of a record in an earlier form written as its value, for a reader who has no types. */
+    void migratePromises() {
+        migratesPromises = true;
+    }
+
+    boolean hasMigratedPromises() {
+        return hasMigratedPromises;
     }
 
     private void otherValue(Object value) {
@@ -262,12 +288,9 @@ public final class ValueWriter {
             out.bytes(Cbor.BYTES, data);
         } else if (value instanceof Collection<?> items) {
             items(items);
-        } else if (value instanceof PlainRecord plain && plain.isInItsForm()) {
-            startFields(plain.form());
-            plain.forEach((name, component) -> field(String.valueOf(name), component));
-            endFields();
         } else if (value instanceof Map<?, ?> map) {
             noteDate(map);
+            noteForm(map);
             entries(map);
         } else {
             array(value);
@@ -278,6 +301,35 @@ public final class ValueWriter {
         }
         if (isSent && value instanceof Record record) {
             SentRecords.requireStable(record);
+        }
+    }
+
+    /** Has the value say which classes wrote its records. */
+    void nameClasses() {
+        namesClasses = true;
+    }
+
+    void noteClass(int group, int writer) {
+        noteWriter(group, namesClasses ? writer : Writers.NONE);
+    }
+
+    private void noteForm(Map<?, ?> map) {
+        if (map instanceof PlainRecord plain && plain.isInItsForm()) {
+            noteWriter(Writers.group(map.keySet()), plain.writer());
+            if (plain.form() > 1) {
+                out.head(Cbor.TAG, Cbor.FORM_TAG + plain.form());
+            }
+        } else if (dates != null
+                && !dates.writers.isEmpty()
+                && map.keySet().stream().allMatch(String.class::isInstance)) {
+            noteWriter(Writers.group(map.keySet()), Writers.NONE);
+        }
+    }
+
+    private void noteWriter(int group, int writer) {
+        if (dates != null || writer != Writers.NONE) {
+            dates = dates == null ? new Dates() : dates;
+            dates.writers.note(out.size(), group, writer);
         }
     }
 

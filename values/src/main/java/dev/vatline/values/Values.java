@@ -2,6 +2,7 @@ package dev.vatline.values;
 
 import dev.vatline.wire.Value;
 import java.lang.reflect.Type;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,19 @@ public final class Values {
     /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
     public static Value encode(@Nullable Object object, Scope scope) {
         ValueWriter out = ValueWriter.start(scope);
+        out.migratePromises();
+        try {
+            return writeResult(object, out, scope);
+        } catch (ValueException error) {
+            if (!out.hasMigratedPromises()) {
+                throw error;
+            }
+            // Their values need not fit in one.
+            return writeResult(object, ValueWriter.start(scope), scope);
+        }
+    }
+
+    private static Value writeResult(@Nullable Object object, ValueWriter out, Scope scope) {
         out.expectSent();
         out.restore(scope.kept(), KeptComponents.Use.RESULT);
         out.value(object);
@@ -48,7 +62,18 @@ public final class Values {
 
     /** As above, for a call or for a step that is saved. */
     public static Value message(String method, List<?> arguments, Scope scope, KeptComponents.Use use) {
+        return message(method, arguments, scope, use, ValueWriter.start(scope));
+    }
+
+    /** A call whose receiver may hold its records without their types, so it says which classes wrote them. */
+    public static Value plainMessage(String method, List<?> arguments, Scope scope) {
         ValueWriter out = ValueWriter.start(scope);
+        out.nameClasses();
+        return message(method, arguments, scope, KeptComponents.Use.CALL, out);
+    }
+
+    private static Value message(
+            String method, List<?> arguments, Scope scope, KeptComponents.Use use, ValueWriter out) {
         out.expectCall();
         out.restore(scope.kept(), use);
         writeMessage(method, arguments, out);
@@ -71,6 +96,12 @@ public final class Values {
             out.value(arguments.get(i));
         }
         out.endList();
+    }
+
+    /** Whether two values have the same bytes, leaving aside the dates and the writers that may follow them. */
+    public static boolean areWrittenAlike(Value one, Value other) {
+        int difference = Arrays.mismatch(one.bytes(), other.bytes());
+        return difference < 0 || difference >= CborReader.lengthOfItem(one.bytes());
     }
 
     /** The method that a message names, or "?" if it is malformed. Its arguments are not read. */

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Web calls that are in flight while their program is upgraded. */
 class WebUpgradeIT {
@@ -49,7 +48,6 @@ class WebUpgradeIT {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like a new record of another class", withExceptions = AssertionError.class)
     void anOldRecordInANewResultIsMigratedWhenItIsPassedOn(@TempDir Path folder) throws Exception {
         upgradeAndRun(folder, "gateway/old-record.test.js");
     }

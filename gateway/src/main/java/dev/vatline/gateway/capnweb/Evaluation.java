@@ -199,11 +199,12 @@ final class Evaluation {
         return value;
     }
 
-    /** An empty map for these fields. A record's form is dropped, since JavaScript may pass it for a record of another class. */
+    /** An empty map for these fields. JavaScript may pass a record for one of another class, which reads it as JSON. */
     private PlainRecord asJson(Map<?, ?> fields) {
-        return fields instanceof PlainRecord plain && plain.isDated()
-                ? plain.emptied()
-                : PlainRecord.speltOutBetween(askedMillis, relay.scope().dateOfMapsMillis());
+        long nowMillis = relay.scope().dateOfMapsMillis();
+        return fields instanceof PlainRecord plain
+                ? plain.emptiedAsJson(askedMillis, nowMillis)
+                : PlainRecord.speltOutBetween(askedMillis, nowMillis);
     }
 
     /** The call that returned the whole did run, whatever became of a promise inside it. */

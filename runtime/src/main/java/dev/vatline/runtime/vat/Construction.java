@@ -59,11 +59,9 @@ final class Construction {
         return fitting.getFirst();
     }
 
-    /** Whether its arguments would be written as they were sent. Only the dates of JSON may follow. */
+    /** Whether its arguments would be written as they were sent. */
     private static boolean isExact(RemoteType.Call call, Value message, Scope scope) {
-        byte[] again = Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope)
-                .bytes();
-        int difference = Arrays.mismatch(again, message.bytes());
-        return difference < 0 || difference == again.length;
+        return Values.areWrittenAlike(
+                Values.message(Order.CONSTRUCTOR, Arrays.asList(call.arguments()), scope), message);
     }
 }

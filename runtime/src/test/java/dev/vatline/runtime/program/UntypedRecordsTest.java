@@ -136,12 +136,52 @@ class UntypedRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a record does not say which class wrote it", withExceptions = AssertionError.class)
     void aRecordThatIsKeptAsAnObjectIsNotMigratedAsAnother() {
         switchAt(100, CENTS);
         bench.ask(object, "keep", new Quote(500));
 
+        assertThatThrownBy(() -> show(bench.ask(object, "kept"))).hasMessageContaining("may be form 1 of Money");
+    }
+
+    @Test
+    void oneThatFitsOnlyThePresentFormIsReadAsThat() {
+        switchAt(100, CENTS.replace("Euros(long amount", "Euros(long euros").replace("old.amount", "old.euros"));
+        bench.ask(object, "keep", new Quote(500));
+
         assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=500]]");
+    }
+
+    @Test
+    void onlyItsOwnClassMayLackAComponent() {
+        bench.ask(object, "keep", List.of(new Money(5), new Quote(6), Map.of("amount", 7), new Money(8)));
+        switchAt(100, WITH_FEE);
+        List<?> kept = (List<?>) bench.ask(object, "kept");
+
+        assertThat(show(kept.get(0), kept.get(3))).isEqualTo("[Money[amount=5, fee=0], Money[amount=8, fee=0]]");
+        assertThatThrownBy(() -> show(kept.get(1))).hasMessageContaining("lacks the component \"fee\"");
+        assertThatThrownBy(() -> show(kept.get(2))).hasMessageContaining("lacks the component \"fee\"");
+    }
+
+    record Offer(Quote quote, Money sum) {}
+
+    @Test
+    void aRecordIsKnownInsideAnotherAndAfterItsClassIsRenamed() {
+        bench.ask(object, "keep", new Offer(new Quote(500), new Money(5)));
+        switchAt(100, EUROS.replace("Money", "Sum"));
+        switchAt(200, CENTS.replace("Money", "Cents"));
+        Map<?, ?> kept = (Map<?, ?>) bench.ask(object, "kept");
+
+        assertThat(show(kept.get("sum"))).isEqualTo("[Cents[amount=500]]");
+        assertThatThrownBy(() -> show(kept.get("quote"))).hasMessageContaining("may be form 1 of Cents");
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing that has the record's class reads it", withExceptions = AssertionError.class)
+    void aRecordThatIsKeptAsAnObjectIsShownInThePresentForm() {
+        bench.ask(object, "keep", new Money(5));
+        switchAt(100, CENTS);
+
+        assertThat(bench.ask(object, "kept")).isEqualTo(Map.of("amount", 500L));
     }
 
     @Test
@@ -152,7 +192,6 @@ class UntypedRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing that has the record's class reads it", withExceptions = AssertionError.class)
     void aSettledPromiseInsideAResultIsShownInThePresentForm() {
         switchAt(100, CENTS);
 
