@@ -3,7 +3,7 @@
 **Problem.** `bench overload soak` runs nine nodes for an hour under faults. It fails if the median of their tables, heaps or disks grows by over 10% from the second quarter to the last.
 In the third release the disk grew by 9.8%, and the heap by 5.4%. Nobody knew whether either was a leak.
 
-**In short.** Two more hours both failed the check of the whole disk, at 14.2% and 11.7%. Nearly all of that is the logs, of which no file outlived 20 minutes. The soak has not been shown flat.
+**In short.** Two more hours both failed the check of the whole disk, at 14.2% and 11.7%. Nearly all of that is the logs, of which no file outlived 20 minutes. Logs now [keep only what is needed](#the-cure).
 
 **Method.** Beside a run of 7c2ede78, every file's size was recorded each 15 s. Each two minutes, the rows in every kernel's checkpoint were counted by table, and the heap's objects by class.
 Memory is the mean of the three nodes that are never killed. The nodes had four cores, which builds and tests shared.
@@ -87,3 +87,17 @@ A spared replica's files went between one and four segments, and more of them we
 An hour is only three or four lives of a segment. A run of several hours, or at a higher rate, would show whether the total levels off. None was made.
 
 Memory outside the heap went from 120 to 130 MiB. The blocks that multiplied now had the size of a piece, 132 KiB, so they are RocksDB's.
+
+## The cure
+
+The swings were a fault of the system. Checkpoints come every half minute at this load, yet a log kept a quarter of an hour, since each of its bounds was in bytes and sized for a busy kernel.
+
+| What was kept | Now |
+|---|---|
+| 32 MiB on every follower, in case a member was away | The leader knows whether one is. It then names its own log's start in the field that tells followers what is needed. |
+| A whole segment of 16 MiB | A segment of 1 MiB ends after 30 s. That makes no more files on a busy log, which was the objection to smaller ones. |
+| Up to two spare segments | Only a log that fills its segments keeps spares. |
+| Cached blocks of deleted tables | RocksDB's `uncache_aggressiveness` drops them. |
+
+While a member is away, a follower now keeps up to 128 MiB, as its leader does. Under a leader of 0.4.0 it keeps nothing for one that has been silent for ten seconds, so a change of leader then may cost a snapshot.
+The soak also judges the spared nodes' resident memory, by the same 10%.

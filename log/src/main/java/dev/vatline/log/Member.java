@@ -458,8 +458,7 @@ final class Member {
         long checkpointIndex = store.checkpointIndex();
         long retainedBytes = context.tuning().retainedBytes();
         long trimIndex = Math.min(checkpointIndex, term == null ? neededAfter : term.neededAfter());
-        boolean isAnyBehind = term == null ? log.members().all().size() > 1 : !term.areAllSteady();
-        writer.trim(trimIndex, !isAnyBehind ? 0 : term == null ? retainedBytes / 4 : retainedBytes);
+        writer.trim(trimIndex, term == null || term.areAllSteady() ? 0 : retainedBytes);
         writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);
     }
 

@@ -107,7 +107,11 @@ final class Term {
                 && lastCommitIndex < writer.log().lastIndex();
         stuckTicks = isWaiting ? stuckTicks + 1 : 0;
         lastCommitIndex = commitIndex();
-        leader.setNeededAfter(neededAfter());
+        // While a member is away, whoever leads next should have all that this leader keeps for it.
+        leader.setNeededAfter(
+                areAllSteady()
+                        ? neededAfter()
+                        : Math.min(neededAfter(), writer.log().base().index()));
         feeds.forEach(FollowerFeed::tick);
         releases.tick();
         if (leading != null) {

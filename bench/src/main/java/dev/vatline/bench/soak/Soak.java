@@ -29,14 +29,14 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Looks for leaks: steady traffic full of rejected and abandoned promises, under faults, while tables, heap and disk are
- * sampled. A restart would hide a leak on the heap, so one node in each region is never killed, and its heap is judged.
+ * Looks for leaks: steady traffic full of rejected and abandoned promises, under faults, while tables, memory and disk are
+ * sampled. A restart would hide a leak on the heap, so one node in each region is never killed, and its memory is judged.
  */
 public final class Soak {
     /** What to run. Up to {@code overlap} faults come at once. */
     public record Settings(int nodes, Duration length, double jobsPerSecond, int overlap, long seed) {}
 
-    private record Sample(long entries, long heapBytes, long diskBytes, long bytesWithoutLogs) {}
+    private record Sample(long entries, long heapBytes, long residentBytes, long diskBytes, long bytesWithoutLogs) {}
 
     private static final int TRADERS_PER_KERNEL = 2;
     private static final double DELAY_MILLIS = 40;
@@ -121,6 +121,7 @@ public final class Soak {
                 .put("samples", samples.size());
         judge("entries", Sample::entries);
         judge("heap_bytes", Sample::heapBytes);
+        judge("resident_bytes", Sample::residentBytes);
         judge("disk_bytes", Sample::diskBytes);
         // Logs are nearly all of the disk, so they would hide a leak of rows.
         judge("disk_without_logs_bytes", Sample::bytesWithoutLogs);
@@ -162,24 +163,25 @@ public final class Soak {
     private void sample() {
         // The clients let go of references when their collector runs, which could otherwise be minutes apart.
         System.gc();
-        long heapBytes = spared.stream()
-                .mapToLong(node -> Footprint.of(node).heapBytes())
-                .sum();
+        List<Footprint> footprints = spared.stream().map(Footprint::of).toList();
         cluster.awaitServing(STALL);
         dismissFailures();
         var sample = new Sample(
                 total(Soak::entries),
-                heapBytes / spared.size(),
+                footprints.stream().mapToLong(Footprint::heapBytes).sum() / spared.size(),
+                footprints.stream().mapToLong(Footprint::residentBytes).sum() / spared.size(),
                 cluster.nodes().stream().mapToLong(Nodes::diskBytes).sum(),
                 cluster.nodes().stream().mapToLong(Nodes::diskBytesWithoutLogs).sum());
         samples.add(sample);
-        progress.accept("%d entries, %.1f MiB of live heap a node, %d MiB of disk; %d outcomes checked, %d wrong"
-                .formatted(
-                        sample.entries,
-                        sample.heapBytes / (double) (1 << 20),
-                        sample.diskBytes >> 20,
-                        outcomes.checked.get(),
-                        outcomes.wrong.get()));
+        progress.accept(
+                "%d entries, %.1f MiB of live heap and %d resident a node, %d MiB of disk; %d outcomes checked, %d wrong"
+                        .formatted(
+                                sample.entries,
+                                sample.heapBytes / (double) (1 << 20),
+                                sample.residentBytes >> 20,
+                                sample.diskBytes >> 20,
+                                outcomes.checked.get(),
+                                outcomes.wrong.get()));
     }
 
     /** Jobs abandon calls on purpose, and the failures of those stay on disk until they are dismissed. */

@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "soak",
-        description = "Reject and abandon promises under faults, and check that tables, heap and disk stay flat.")
+        description = "Reject and abandon promises under faults, and check that tables, memory and disk stay flat.")
 final class SoakCommand extends Benchmark {
     @Option(names = "--seconds", paramLabel = "N", description = "Under about 720, growth is shown but not judged.")
     private int seconds = 3600;

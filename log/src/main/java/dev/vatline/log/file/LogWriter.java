@@ -32,6 +32,12 @@ public final class LogWriter implements Persistence {
     /** A checkpoint frees about this many segments at once. */
     private static final int SPARE_SEGMENTS = 2;
 
+    /** A slow log moves on to a new segment after this long, or it could not be trimmed for many checkpoints. See journal/soak.md. */
+    private static final long SEGMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** It does so only once the segment has one part in this many of its full size. */
+    private static final int SHORT_SEGMENT_SHARE = 16;
+
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int SMALL_ENTRY_BYTES = 512;
     private static final int RETAINED_ENTRIES = 1 << 20;
@@ -63,12 +69,16 @@ public final class LogWriter implements Persistence {
     private long unwrittenBytes;
     private long cachedBytes;
     private long syncs;
+    private long segmentStartNanos;
     private long writeStartNanos;
     private long lastWriteNanos;
     private long earlierWriteNanos;
     private long progressNanos;
     private long usualWaitNanos;
     private boolean isWriting;
+
+    /** Whether the last segment to end was full. If not, the room in a spare one would go unused. */
+    private boolean isFillingSegments;
 
     private boolean isSealed;
     private boolean hasNoTerm;
@@ -91,6 +101,7 @@ public final class LogWriter implements Persistence {
         this.isSealed = syncedIndex == log.base().index();
         this.writeStartNanos = scope.nowNanos();
         this.progressNanos = writeStartNanos;
+        this.segmentStartNanos = writeStartNanos;
         // Their room may be just what a full disk needs.
         AutoCloseable _ = scope.own(
                 () -> spares.forEach(spare -> folder.delete(spare.name().toString())));
@@ -221,9 +232,7 @@ public final class LogWriter implements Persistence {
         if (isWriting || scope.nowNanos() - writeStartNanos < idleNanos) {
             return;
         }
-        while (!spares.isEmpty()) {
-            deleteSpare();
-        }
+        keepSpares(0);
         if (!isSealed) {
             write(true);
         }
@@ -250,9 +259,7 @@ public final class LogWriter implements Persistence {
             }
             log.forgetThrough(through);
             spares.add(oldest);
-            if (spares.size() > SPARE_SEGMENTS) {
-                deleteSpare();
-            }
+            keepSpares(isFillingSegments ? SPARE_SEGMENTS : 0);
         }
     }
 
@@ -260,8 +267,13 @@ public final class LogWriter implements Persistence {
         return isHardStateSynced && syncedIndex >= index;
     }
 
-    private void deleteSpare() {
-        Segment spare = spares.remove();
+    private void keepSpares(int most) {
+        while (spares.size() > most) {
+            delete(spares.remove());
+        }
+    }
+
+    private void delete(Segment spare) {
         scope.offload(
                 () -> {
                     scope.release(spare);
@@ -319,8 +331,16 @@ public final class LogWriter implements Persistence {
     /** The segment for the next write. A new one is made as part of the blocking work. */
     private Supplier<Segment> nextTarget() {
         Segment last = segments.getLast();
-        if (last.bytes() < tuning.segmentBytes() && !last.isOldFormat()) {
+        boolean isFull = last.bytes() >= tuning.segmentBytes();
+        boolean isAged = last.bytes() >= tuning.segmentBytes() / SHORT_SEGMENT_SHARE
+                && scope.nowNanos() - segmentStartNanos >= SEGMENT_NANOS;
+        if (!isFull && !isAged && !last.isOldFormat()) {
             return () -> last;
+        }
+        segmentStartNanos = scope.nowNanos();
+        isFillingSegments = isFull;
+        if (!isFull) {
+            keepSpares(0);
         }
         Segment.Header header =
                 new Segment.Header(last.header().group(), random.nextLong(), last.bytes(), highestIndex, hardState);

@@ -3,12 +3,15 @@ package dev.vatline.log.store;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -69,8 +72,18 @@ public final class RocksCheckpoints implements Checkpoints {
         return shared;
     }
 
+    /** Their blocks would otherwise stay until the cache was full. The option has no setter in Java. */
+    private static Options uncachingDeletedTables() {
+        Properties settings = new Properties();
+        settings.setProperty("uncache_aggressiveness", Integer.toString(Integer.MAX_VALUE));
+        try (DBOptions database = new DBOptions();
+                ColumnFamilyOptions tables = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings)) {
+            return new Options(database, tables);
+        }
+    }
+
     /** Indexes and filters are cut into blocks that live in the cache, so memory does not grow with the rows. */
-    private static Options newOptions(Cache cache) {
+    static Options newOptions(Cache cache) {
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setFilterPolicy(new BloomFilter(10))
@@ -79,7 +92,7 @@ public final class RocksCheckpoints implements Checkpoints {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        return new Options()
+        return uncachingDeletedTables()
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -51,6 +53,25 @@ final class RocksCheckpointTest {
                 Thread.sleep(10);
             }
             assertThat(bytes(disk)).isLessThan(1_000_000);
+        }
+    }
+
+    @Test
+    void theBlocksOfDeletedTablesLeaveTheCache() throws InterruptedException {
+        RocksLibrary.load();
+        try (LRUCache cache = new LRUCache(64 << 20);
+                Options options = RocksCheckpoints.newOptions(cache);
+                Checkpoint checkpoint = RocksCheckpoint.open(RealDisk.at(folder), options)) {
+            List<Written> written = rows(() -> new byte[100_000]);
+            checkpoint.write(written);
+            written.forEach(row -> checkpoint.get(row.key()));
+            assertThat(cache.getUsage()).isGreaterThan(10_000_000);
+            checkpoint.write(rows(() -> null));
+            for (int tries = 0; tries < 3000 && cache.getUsage() > 1_000_000; tries++) {
+                checkpoint.tidy();
+                Thread.sleep(10);
+            }
+            assertThat(cache.getUsage()).isLessThan(1_000_000);
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.LogTuning;
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +38,43 @@ class LogGrowthTest {
         }
 
         assertThat(medianOfQuarter(usedBytes, 3)).isLessThan(medianOfQuarter(usedBytes, 1) * 11 / 10);
+    }
+
+    /** Otherwise its size would tell how long ago its replica was rebuilt, and how busy it once was. */
+    @Test
+    void aSlowLogKeepsLittleMoreThanFollowsItsCheckpoint() {
+        LogTuning tuning = new LogTuning(16 << 10, 16 << 10, 512 << 10, 4 << 20, 2 << 10);
+        Group group = Group.started(1, 3, tuning);
+        group.commit(5000);
+
+        long mostBytes = 0;
+        for (int second = 0; second < 1000; second++) {
+            group.commit(1);
+            group.run(1000);
+            for (Machine machine : group.machines) {
+                mostBytes = second < 300 ? 0 : Math.max(mostBytes, machine.disk.usedBytes());
+            }
+        }
+
+        assertThat(mostBytes).isLessThan(tuning.segmentBytes() * 3 / 4);
+    }
+
+    @Test
+    void followersKeepTheLogOnlyWhileAMemberIsAway() {
+        Group group = Group.started(1, 3, new LogTuning(16 << 10, 16 << 10, 8 << 10, 4 << 20, 2 << 10));
+        Machine away = group.followers().getFirst();
+        Machine other = group.followers().getLast();
+        away.kill();
+        group.run(20_000);
+        group.commit(1000);
+        long keptBytes = other.disk.usedBytes();
+        assertThat(keptBytes).isGreaterThan(group.leader().disk.usedBytes() * 3 / 4);
+
+        away.start();
+        group.awaitHealth();
+        group.run(5000);
+
+        assertThat(other.disk.usedBytes()).isLessThan(keptBytes / 3);
     }
 
     private static long medianOfQuarter(long[] samples, int quarter) {
