@@ -49,7 +49,7 @@ That trial also showed that a row outside the kernel's spaces made the scan thro
 
 On three real nodes and eight cores of a busy machine, `cycles` took 4.5 s for 100,000 objects in pairs, and 12.8 s with `--collect`. Each is one run, with the command's own start.
 
-**Left.** The graph is in one node's memory, so a cluster with millions of objects needs the command. Marking within each kernel first would lift that. What a search costs calls has not been measured.
+The graphs [need not fit in the heap](bugs/search-gave-up-at-full-size.md). What a search costs calls has not been measured.
 A ring with a timer that always sets another is alive.
 
 ## Promises that wait for each other through steps
@@ -67,7 +67,5 @@ As with objects, whatever is not fully explained can go on: a resolver's weight,
 
 One promise of each ring is broken. Breaking all that are stuck would fail bystanders, and steps that could handle the failure. That promise may be a step's result, and the step then still runs, so the certainty is unknown.
 The same search ends a cycle through two runs of over 256 tail calls.
-
-The waits take memory too. If they do not fit, they are left out with a warning, and objects are collected as before.
 
 The kernel's random programs always end, so their runs demand that a search in their midst finds nothing. `DeadlockSearchTest` mixes real knots with ones that a travelling resolver rescues, among moves and faults.

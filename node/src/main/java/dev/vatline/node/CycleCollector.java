@@ -57,16 +57,13 @@ final class CycleCollector {
             var search = new Cycles.Search(
                     new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
             Cycles found = Cycles.collect(probe, search, SHOWN);
-            node.skippedSearch =
-                    found.hasSearchedDeadlocks() ? Optional.empty() : Optional.of("too many promises are open");
+            node.skippedSearch = Optional.empty();
             long objects = found.objectCount();
             if (found.deadlockCount() > 0) {
                 LOG.warn(
                         "Broke {}, at promises such as {}",
                         Words.count(found.deadlockCount(), "deadlock"),
                         found.deadlocks());
-            } else if (!found.hasSearchedDeadlocks()) {
-                LOG.warn("Too many promises are open to search them for deadlocks. See `vatline cycles --help`");
             }
             if (objects > 0) {
                 LOG.info("Collected {} that only cycles held", Words.count(objects, "object"));

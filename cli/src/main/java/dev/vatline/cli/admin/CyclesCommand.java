@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
         footer = {
             "",
             "It reads every reference in the cluster, at one consistent cut. The node that leads",
-            "the map collects cycles by itself, if their search fits in an eighth of its heap."
+            "the map collects cycles by itself. A large search needs room in java.io.tmpdir."
         },
         exitCodeList = {
             "0:There are none, or they have been collected.",
@@ -39,7 +39,7 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
     @Override
     Cycles gather(Probe probe) {
         var search = new Cycles.Search(
-                new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 4 * 3);
+                new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 2);
         return collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
     }
 
@@ -60,9 +60,7 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
                             member.object(), member.vat(), member.className(), String.join(" ", member.holds())));
             System.out.print(columns);
         }
-        if (!found.hasSearchedDeadlocks()) {
-            say("Too many promises are open to search them for deadlocks. Set VATLINE_JAVA_OPTIONS to a larger -Xmx.");
-        } else if (found.deadlockCount() > 0) {
+        if (found.deadlockCount() > 0) {
             say((collects ? "Broke " : "Found ") + Words.count(found.deadlockCount(), "deadlock")
                     + ", at promises such as " + String.join(" ", found.deadlocks()));
         }

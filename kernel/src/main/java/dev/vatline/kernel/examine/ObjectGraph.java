@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import java.util.stream.LongStream;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
 import java.util.ArrayDeque;
@@ -20,34 +21,61 @@ import java.util.TreeSet;
  * step, a kept failure or a client, and is alive. So is the target of a frame, which its count does not include.
  */
 public final class ObjectGraph {
-    private record Home(int kernel, long vat) {}
+    private static final long ALIVE = 1;
+    private static final long FREED_BY_COUNTS = 2;
+    private static final long GROUPED = 3;
 
-    private final Map<Long, Home> homes = new HashMap<>();
-    private final Map<Long, Set<Long>> edges = new HashMap<>();
-    private final Map<Long, Long> unexplainedWeights = new HashMap<>();
+    private final Longs.Pages pages;
 
-    /** By holder and name. */
-    private final Map<Key, Long> unexplainedMentions = new HashMap<>();
+    /** Of objects and settled promises, and what they hold. */
+    private final PagedGraph graph;
 
+    /** Zero for a name that has no count. */
+    private final Longs vats;
+
+    private final Longs kernels;
+    private final Longs unexplainedWeights;
+    private final Longs marks;
+
+    /** A stack of nodes that are alive, and have yet to be marked. */
+    private final Longs roots;
+
+    /** By holder and name. It has no edges. */
+    private final PagedGraph entries;
+
+    private final Longs unexplainedMentions;
     private final Set<Long> movingVats = new HashSet<>();
-    private final Set<Long> roots = new HashSet<>();
-    private long edgeCount;
+
+    public ObjectGraph(Longs.Pages pages) {
+        this.pages = pages;
+        graph = new PagedGraph(pages);
+        vats = new Longs(pages);
+        kernels = new Longs(pages);
+        unexplainedWeights = new Longs(pages);
+        marks = new Longs(pages);
+        roots = new Longs(pages);
+        entries = new PagedGraph(pages);
+        unexplainedMentions = new Longs(pages);
+    }
 
     /** Each kernel's facts must come in the order of its rows. */
     public void add(int kernel, GraphFact fact) {
         switch (fact) {
-            case GraphFact.Alive(long name) -> roots.add(name);
+            case GraphFact.Alive(long name) -> roots.push(node(name));
             case GraphFact.MovingVat(long vat) -> movingVats.add(vat);
             case GraphFact.Counted(long object, long vat, long count) -> {
-                unexplainedWeights.merge(object, count, Long::sum);
-                if (homes.put(object, new Home(kernel, vat)) != null) {
-                    roots.add(object);
+                long node = node(object);
+                unexplainedWeights.add(node, count);
+                if (vats.get(node) != Names.NONE) {
+                    roots.push(node);
                 }
+                vats.set(node, vat);
+                kernels.set(node, kernel);
             }
             case GraphFact.Held entry -> {
-                unexplainedMentions.merge(new Key(entry.holder(), entry.name()), entry.mentions(), Long::sum);
+                unexplainedMentions.add(entries.node(new Key(entry.holder(), entry.name())), entry.mentions());
                 if (!Names.isPromise(entry.name())) {
-                    unexplainedWeights.merge(entry.name(), -entry.weight(), Long::sum);
+                    unexplainedWeights.add(node(entry.name()), -entry.weight());
                 }
                 for (long name : entry.outcome()) {
                     explain(entry.holder(), entry.name(), name);
@@ -58,56 +86,102 @@ public final class ObjectGraph {
         }
     }
 
-    /** How many objects, entries and edges it has in memory. */
-    public long size() {
-        return homes.size() + unexplainedMentions.size() + roots.size() + edgeCount;
+    /**
+     * The objects that hold anything, that no root leads to, and that some cycle does. It can be asked once.
+     *
+     * @param endGroup runs after each connected part of them
+     */
+    public void findGarbage(Finding found, Runnable endGroup) {
+        markAlive();
+        markFreedByCounts();
+        Longs next = new Longs(pages);
+        graph.nodes().filter(this::isUnmarked).forEach(first -> {
+            for (next.push(first); next.size() > 0; ) {
+                long node = next.pop();
+                if (isUnmarked(node)) {
+                    marks.set(node, GROUPED);
+                    heldBy(node).forEach(next::push);
+                    graph.edgesTo(node).map(graph::from).forEach(next::push);
+                    if (Names.kind(nameOf(node)) == Names.Kind.OBJECT) {
+                        found.accept((int) kernels.get(node), nameOf(node));
+                    }
+                }
+            }
+            endGroup.run();
+        });
     }
 
-    /** The kernel that had an object. */
-    public int kernelOf(long object) {
-        return Objects.requireNonNull(homes.get(object)).kernel;
+    /** The others of its group that an object holds, once that group has ended. */
+    public LongStream garbageHeldBy(long object) {
+        return heldBy(node(object)).filter(node -> marks.get(node) == GROUPED).map(this::nameOf);
     }
 
-    /** The unreachable objects and settled promises that hold anything, each with the others of them that it holds. */
-    public Map<Long, Set<Long>> unreachable() {
-        Deque<Long> alive = new ArrayDeque<>(roots);
-        unexplainedWeights.forEach((object, weight) -> {
-            Home home = homes.get(object);
-            if (weight != 0 || home == null || movingVats.contains(home.vat)) {
-                alive.add(object);
+    private void markAlive() {
+        graph.nodes()
+                .filter(node -> !Names.isPromise(nameOf(node)))
+                .filter(node -> unexplainedWeights.get(node) != 0 || vats.get(node) == Names.NONE || movingVats.contains(vats.get(node)))
+                .forEach(roots::push);
+        entries.nodes()
+                .filter(entry -> unexplainedMentions.get(entry) != 0 || movingVats.contains(entries.keyOf(entry).major()))
+                .forEach(entry -> roots.push(node(entries.keyOf(entry).minor())));
+        while (roots.size() > 0) {
+            long node = roots.pop();
+            if (isUnmarked(node)) {
+                marks.set(node, ALIVE);
+                heldBy(node).forEach(roots::push);
             }
-        });
-        unexplainedMentions.forEach((entry, mentions) -> {
-            if (mentions != 0 || movingVats.contains(entry.major())) {
-                alive.add(entry.minor());
-            }
-        });
-        Map<Long, Set<Long>> rest = new HashMap<>(edges);
-        while (!alive.isEmpty()) {
-            alive.addAll(Objects.requireNonNullElse(rest.remove(alive.pop()), Set.of()));
         }
-        Map<Long, Set<Long>> garbage = new TreeMap<>();
-        rest.forEach((name, held) -> garbage.put(
-                name, new TreeSet<>(held.stream().filter(rest::containsKey).toList())));
-        return garbage;
+    }
+
+    private void markFreedByCounts() {
+        Longs holders = new Longs(pages);
+        graph.nodes().filter(this::isUnmarked).flatMap(this::heldBy).forEach(held -> holders.add(held, 1));
+        Longs unheld = new Longs(pages);
+        graph.nodes().filter(node -> isUnmarked(node) && holders.get(node) == 0).forEach(unheld::push);
+        while (unheld.size() > 0) {
+            long node = unheld.pop();
+            marks.set(node, FREED_BY_COUNTS);
+            heldBy(node).forEach(held -> {
+                if (holders.add(held, -1) == 0 && isUnmarked(held)) {
+                    unheld.push(held);
+                }
+            });
+        }
+    }
+
+    /** What holds nothing needs no mark. */
+    private boolean isUnmarked(long node) {
+        return marks.get(node) == 0 && graph.edgesFrom(node).findAny().isPresent();
+    }
+
+    private LongStream heldBy(long node) {
+        return graph.edgesFrom(node).map(graph::to);
     }
 
     /** Skips owners that have no count, such as hosts and sessions. What they mention is then taken to be alive. */
     private void addMentions(long owner, long[] names) {
-        Home home = homes.get(owner);
-        if (home == null) {
+        long vat = vats.get(graph.find(new Key(owner, 0)));
+        if (vat == Names.NONE) {
             return;
         }
         for (long name : names) {
-            boolean leadsOn = !Names.isPromise(name) || unexplainedMentions.containsKey(new Key(home.vat, name));
+            boolean leadsOn = !Names.isPromise(name) || entries.find(new Key(vat, name)) != PagedGraph.NONE;
             if (name != owner && leadsOn) {
-                explain(home.vat, owner, name);
+                explain(vat, owner, name);
             }
         }
     }
 
     private void explain(long holder, long from, long name) {
-        unexplainedMentions.merge(new Key(holder, name), -1L, Long::sum);
-        edgeCount += edges.computeIfAbsent(from, _ -> HashSet.newHashSet(1)).add(name) ? 1 : 0;
+        unexplainedMentions.add(entries.node(new Key(holder, name)), -1);
+        graph.link(node(from), node(name));
+    }
+
+    private long node(long name) {
+        return graph.node(new Key(name, 0));
+    }
+
+    private long nameOf(long node) {
+        return graph.keyOf(node).major();
     }
 }

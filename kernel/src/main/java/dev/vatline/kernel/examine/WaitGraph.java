@@ -1,5 +1,7 @@
 package dev.vatline.kernel.examine;
 
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
 import java.util.ArrayDeque;
@@ -22,47 +24,38 @@ import java.util.TreeMap;
  * an object's field, a client, a timer or a message on its way is never part of a deadlock.
  */
 public final class WaitGraph {
-    private static final class Node {
-        final Key key;
-        final List<Edge> awaited = new ArrayList<>(1);
-        final List<Edge> waiters = new ArrayList<>(1);
-        int kernel;
-        long vat = Names.NONE;
-        long unexplainedParts;
+    private final Longs.Pages pages;
+    private final PagedGraph graph;
 
-        /** How many more of its parts must go on before it does. */
-        long missing;
+    /** By edge, which leads from what waits to what it waits for. The rest are by node. */
+    private final Longs parts;
 
-        Node(Key key) {
-            this.key = key;
-        }
+    /** A step's vat. Any other node has its kernel, negated. */
+    private final Longs homes;
 
-        boolean isStuck() {
-            return missing > 0;
-        }
+    private final Longs unexplainedParts;
 
-        boolean isPromise() {
-            return key.minor() == 0 && Names.isPromise(key.major());
-        }
+    /** How many more of its parts must go on before it does. */
+    private final Longs missing;
 
-        /** A stuck node always waits for another. */
-        Node obstacle() {
-            while (!awaited.getLast().on.isStuck()) {
-                awaited.removeLast();
-            }
-            return awaited.getLast().on;
-        }
-    }
+    /** A stack of nodes that can go on, and whose waiters have yet to hear of it. */
+    private final Longs released;
 
-    private record Edge(Node waiter, Node on, long parts) {}
+    /** A stack of the resolvers that a frame is on its way to. */
+    private final Longs inUse;
 
-    /** So many edges take about as much memory as a node. */
-    private static final int EDGES_PER_NODE = 4;
-
-    private final Map<Key, Node> nodes = new TreeMap<>();
     private final Set<Long> movingVats = new HashSet<>();
-    private final Set<Key> inUse = new HashSet<>();
-    private long edges;
+
+    public WaitGraph(Longs.Pages pages) {
+        this.pages = pages;
+        graph = new PagedGraph(pages);
+        parts = new Longs(pages);
+        homes = new Longs(pages);
+        unexplainedParts = new Longs(pages);
+        missing = new Longs(pages);
+        released = new Longs(pages);
+        inUse = new Longs(pages);
+    }
 
     /** The node of a promise, a resolver, a step or a roster. A watcher's and an entry's have their holder first. */
     public static Key nodeOf(long name) {
@@ -72,94 +65,105 @@ public final class WaitGraph {
     public void add(int kernel, GraphFact fact) {
         switch (fact) {
             case GraphFact.Shared shared -> {
-                Node node = node(shared.node());
-                node.kernel = kernel;
-                node.missing = 1;
-                node.unexplainedParts += shared.parts();
+                long node = graph.node(shared.node());
+                homes.set(node, -kernel);
+                missing.set(node, 1);
+                unexplainedParts.add(node, shared.parts());
             }
             case GraphFact.Step step -> {
-                node(step.node()).vat = step.vat();
-                node(step.node()).missing = step.missing();
+                long node = graph.node(step.node());
+                homes.set(node, step.vat());
+                missing.set(node, step.missing());
             }
             case GraphFact.Waits waits -> {
-                Edge edge = new Edge(node(waits.node()), node(waits.on()), waits.parts());
-                edge.waiter.unexplainedParts -= edge.parts;
-                edge.waiter.awaited.add(edge);
-                edge.on.waiters.add(edge);
-                edges++;
+                long waiter = graph.node(waits.node());
+                unexplainedParts.add(waiter, -waits.parts());
+                parts.set(graph.link(waiter, graph.node(waits.on())), waits.parts());
             }
             case GraphFact.MovingVat(long vat) -> movingVats.add(vat);
-            case GraphFact.Alive(long name) when Names.kind(name) == Names.Kind.RESOLVER -> inUse.add(nodeOf(name));
+            case GraphFact.Alive(long name) when Names.kind(name) == Names.Kind.RESOLVER -> inUse.push(graph.node(nodeOf(name)));
             default -> {}
         }
     }
 
-    /** The memory of its nodes and edges, as a number of nodes. */
-    public long size() {
-        return nodes.size() + edges / EDGES_PER_NODE;
-    }
-
     /**
-     * The promises to break, each with its kernel. That is one of each ring, since the steps that then run decide the
-     * others, and all that only waits for a ring. It can be asked once.
+     * The promises to break. That is one of each ring, since the steps that then run decide the others, and all that only waits
+     * for a ring. It can be asked once.
      */
-    public SortedMap<Long, Integer> deadlocked() {
-        release(nodes.values().stream().filter(this::canGoOnAlone).toList());
-        SortedMap<Long, Integer> broken = new TreeMap<>();
-        for (Node start : nodes.values()) {
-            while (start.isStuck()) {
-                List<Node> ring = ringBehind(start);
+    public void findDeadlocked(Finding found) {
+        while (inUse.size() > 0) {
+            // Whatever is not stuck is released below.
+            missing.set(inUse.pop(), 0);
+        }
+        release(graph.nodes().filter(this::canGoOnAlone));
+        Longs walks = new Longs(pages);
+        graph.nodes().forEach(start -> {
+            while (isStuck(start)) {
+                long first = ringBehind(start, walks, walks.add(PagedGraph.NONE, 1));
                 // The result of a call that is queued in a promise is settled by that one.
-                ring.stream()
-                        .filter(node -> node.isPromise() && !node.obstacle().isPromise())
-                        .min(Comparator.comparing(node -> node.key))
-                        .ifPresentOrElse(
-                                victim -> {
-                                    broken.put(victim.key.major(), victim.kernel);
-                                    release(List.of(victim));
-                                },
-                                () -> release(ring));
-            }
-        }
-        return broken;
-    }
-
-    private boolean canGoOnAlone(Node node) {
-        boolean isStep = node.vat != Names.NONE;
-        return !node.isStuck()
-                || inUse.contains(node.key)
-                || (isStep
-                        ? movingVats.contains(node.vat) || node.missing > -node.unexplainedParts
-                        : node.unexplainedParts != 0);
-    }
-
-    private static List<Node> ringBehind(Node start) {
-        Set<Node> seen = new HashSet<>();
-        List<Node> path = new ArrayList<>();
-        Node node = start;
-        for (; seen.add(node); node = node.obstacle()) {
-            path.add(node);
-        }
-        return path.subList(path.indexOf(node), path.size());
-    }
-
-    /** Marks nodes as able to go on, and all that then can. */
-    private static void release(Collection<Node> free) {
-        Deque<Node> pending = new ArrayDeque<>(free);
-        free.forEach(node -> node.missing = 0);
-        while (!pending.isEmpty()) {
-            for (Edge edge : pending.pop().waiters) {
-                if (edge.waiter.isStuck()) {
-                    edge.waiter.missing -= edge.parts;
-                    if (!edge.waiter.isStuck()) {
-                        pending.add(edge.waiter);
-                    }
+                OptionalLong victim = ring(first)
+                        .filter(node -> isPromise(node) && !isPromise(obstacle(node)))
+                        .map(node -> graph.keyOf(node).major())
+                        .min();
+                if (victim.isPresent()) {
+                    long node = graph.find(nodeOf(victim.getAsLong()));
+                    found.accept((int) -homes.get(node), victim.getAsLong());
+                    release(LongStream.of(node));
+                } else {
+                    release(ring(first));
                 }
             }
-        }
+        });
     }
 
-    private Node node(Key key) {
-        return nodes.computeIfAbsent(key, Node::new);
+    private boolean isStuck(long node) {
+        return missing.get(node) > 0;
+    }
+
+    private boolean isPromise(long node) {
+        Key key = graph.keyOf(node);
+        return key.minor() == 0 && Names.isPromise(key.major());
+    }
+
+    /** A stuck node always waits for another. */
+    private long obstacle(long node) {
+        long edge = graph.edgesFrom(node).filter(each -> isStuck(graph.to(each))).findFirst().orElseThrow();
+        graph.skipTo(edge);
+        return graph.to(edge);
+    }
+
+    private boolean canGoOnAlone(long node) {
+        boolean isStep = homes.get(node) > 0;
+        return !isStuck(node)
+                || (isStep
+                        ? movingVats.contains(homes.get(node)) || missing.get(node) > -unexplainedParts.get(node)
+                        : unexplainedParts.get(node) != 0);
+    }
+
+    /** Marks its path with the number of this walk, and returns the first node that it meets again. */
+    private long ringBehind(long start, Longs walks, long walk) {
+        long node = start;
+        for (; walks.get(node) != walk; node = obstacle(node)) {
+            walks.set(node, walk);
+        }
+        return node;
+    }
+
+    private LongStream ring(long first) {
+        return LongStream.concat(LongStream.of(first), LongStream.iterate(obstacle(first), node -> node != first, this::obstacle));
+    }
+
+    /** Marks nodes as able to go on, and all that then can. Nothing changes until all have been listed. */
+    private void release(LongStream free) {
+        free.forEach(released::push);
+        LongStream.range(0, released.size()).forEach(index -> missing.set(released.get(index), 0));
+        while (released.size() > 0) {
+            graph.edgesTo(released.pop()).forEach(edge -> {
+                long waiter = graph.from(edge);
+                if (isStuck(waiter) && missing.add(waiter, -parts.get(edge)) <= 0) {
+                    released.push(waiter);
+                }
+            });
+        }
     }
 }

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.examine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -11,18 +14,21 @@ class ObjectGraphTest {
     private static final long ANN = Names.of(0, 2, Names.Kind.OBJECT);
     private static final long BOB = Names.of(0, 3, Names.Kind.OBJECT);
 
-    @Test
-    void aCycleWhoseCountsAddUpIsAliveWhileItsVatMoves() {
-        ObjectGraph graph = new ObjectGraph();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCycleWhoseCountsAddUpIsAliveWhileItsVatMoves(boolean moves) {
+        ObjectGraph graph = new ObjectGraph(Longs.Pages.IN_HEAP);
         for (long object : List.of(ANN, BOB)) {
             graph.add(0, new GraphFact.Held(VAT, object, 5, 1, new long[0]));
             graph.add(0, new GraphFact.Counted(object, VAT, 5));
             graph.add(0, new GraphFact.Mentioned(object, new long[] {object == ANN ? BOB : ANN}));
         }
-        assertThat(graph.unreachable()).containsOnlyKeys(ANN, BOB);
+        if (moves) {
+            graph.add(1, new GraphFact.MovingVat(VAT));
+        }
 
-        graph.add(1, new GraphFact.MovingVat(VAT));
-
-        assertThat(graph.unreachable()).isEmpty();
+        List<Long> garbage = new ArrayList<>();
+        graph.findGarbage((_, object) -> garbage.add(object), () -> {});
+        assertThat(garbage).containsExactlyInAnyOrderElementsOf(moves ? List.of() : List.of(ANN, BOB));
     }
 }

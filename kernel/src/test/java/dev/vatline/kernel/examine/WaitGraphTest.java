@@ -1,5 +1,8 @@
 package dev.vatline.kernel.examine;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.nio.LongBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -8,16 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class WaitGraphTest {
     @Test
-    void stepsThatAwaitTheSamePromisesCountByTheirWaits() {
-        WaitGraph graph = new WaitGraph();
-        for (int step = 1; step <= 100; step++) {
+    void stepsThatAwaitTheSamePromisesTakeTheirMemoryFromTheSearchsPages() {
+        List<LongBuffer> pages = new ArrayList<>();
+        WaitGraph graph = new WaitGraph(() -> {
+            pages.add(Longs.Pages.IN_HEAP.next());
+            return pages.getLast();
+        });
+        for (int step = 1; step <= 1000; step++) {
             for (int promise = 1; promise <= 100; promise++) {
                 graph.add(0, new GraphFact.Waits(node(step, Names.Kind.RECORD), node(promise, Names.Kind.PROMISE), 1));
             }
         }
 
-        // An edge takes about 50 bytes, and a search allows 250 for each of these.
-        assertThat(graph.size()).isGreaterThan(100 * 100 / 5);
+        assertThat(pages.size() * Longs.PAGE_LONGS * Long.BYTES / 100_000).as("bytes for each wait").isBetween(16, 48);
     }
 
     private static Key node(int serial, Names.Kind kind) {

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.rig;
 
+import java.util.SortedMap;
+import java.util.TreeMap;
+import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.WaitGraph;
 import dev.vatline.kernel.host.GraphScan;
 import dev.vatline.kernel.store.Space;
@@ -10,7 +13,7 @@ public final class Deadlocks {
     private Deadlocks() {}
 
     public static Map<Long, Integer> find(Rig rig) {
-        WaitGraph graph = new WaitGraph();
+        WaitGraph graph = new WaitGraph(Longs.Pages.IN_HEAP);
         for (Machine machine : rig.machines) {
             GraphScan scan = new GraphScan(machine.id);
             for (Space space : Space.values()) {
@@ -19,7 +22,9 @@ public final class Deadlocks {
                         .forEach(fact -> graph.add(machine.id, fact));
             }
         }
-        return graph.deadlocked();
+        SortedMap<Long, Integer> found = new TreeMap<>();
+ graph.findDeadlocked((home, promise) -> found.put(promise, home));
+ return found;
     }
 
     /** Returns how many promises it broke. */

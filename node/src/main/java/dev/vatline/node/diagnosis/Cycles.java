@@ -1,5 +1,11 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.examine.Finding;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.NavigableSet;
+import java.nio.file.Path;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.ObjectGraph;
@@ -23,7 +29,6 @@ import java.util.stream.Collectors;
  * themselves, as one consistent cut shows them.
  *
  * @param deadlocks one promise of each of the first few
- * @param hasSearchedDeadlocks false if the open promises did not fit in memory beside the objects
  */
 public record Cycles(
         List<Group> cycles,
@@ -31,7 +36,6 @@ public record Cycles(
         long objectCount,
         List<String> deadlocks,
         long deadlockCount,
-        boolean hasSearchedDeadlocks,
         long rowsRead) {
     private static final int BATCH_OBJECTS = 64;
     private static final int SHOWN_MEMBERS = 20;
@@ -46,139 +50,142 @@ public record Cycles(
      * How to search.
      *
      * @param random a number that no other search has had
-     * @param heapBytes how much memory it may take
+     * @param heapBytes how much of the heap it may take
+     * @param folder where it keeps the rest
      */
-    public record Search(long random, long heapBytes) {}
+    public record Search(long random, long heapBytes, Path folder) {
+        public Search(long random, long heapBytes) {
+            this(random, heapBytes, Path.of(System.getProperty("java.io.tmpdir")));
+        }
+    }
+
+    /** What is kept of a group while the others are found. */
+    private static final class Outline {
+        long objectCount;
+        final SortedSet<Integer> kernels = new TreeSet<>();
+        final NavigableSet<Long> firstObjects = new TreeSet<>();
+    }
+
+    /** Keeps only what will be shown of the findings, which may be more than the heap holds. */
+    private static final class Summary {
+        private static final Comparator<Outline> LARGEST_FIRST =
+                Comparator.comparingLong((Outline group) -> -group.objectCount).thenComparing(group -> group.firstObjects.first());
+
+        final NavigableSet<Outline> largest = new TreeSet<>(LARGEST_FIRST);
+        final NavigableSet<Long> firstDeadlocks = new TreeSet<>();
+        final int limit;
+        Outline open = new Outline();
+        long groupCount;
+        long objectCount;
+        long deadlockCount;
+
+        Summary(int limit) {
+            this.limit = limit;
+        }
+
+        void add(int kernel, long name) {
+            if (Names.isPromise(name)) {
+                deadlockCount++;
+                keep(firstDeadlocks, name, limit);
+            } else {
+                open.objectCount++;
+                open.kernels.add(kernel);
+                keep(open.firstObjects, name, SHOWN_MEMBERS);
+            }
+        }
+
+        void endGroup() {
+            if (open.objectCount > 0) {
+                groupCount++;
+                objectCount += open.objectCount;
+                keep(largest, open, limit);
+                open = new Outline();
+            }
+        }
+    }
 
     /** The largest {@code limit} groups. It needs every kernel, since any of them could hold the one live reference. */
     public static Cycles find(Probe probe, Search search, int limit) {
-        GraphCut cut = GraphCut.read(probe, search.random, search.heapBytes);
-        return describe(probe, cut, garbage(cut.graph), deadlocked(cut).keySet(), limit);
+        try (GraphCut cut = GraphCut.read(probe, search)) {
+            return describe(probe, cut, limit, (_, _) -> {});
+        }
     }
 
     /** As {@link #find}, and then has them all collected or broken. It can be stopped anywhere. */
     public static Cycles collect(Probe probe, Search search, int limit) {
-        GraphCut cut = GraphCut.read(probe, search.random, search.heapBytes);
-        Map<Long, Set<Long>> garbage = garbage(cut.graph);
-        Map<Long, Integer> homes = deadlocked(cut);
-        Cycles found = describe(probe, cut, garbage, homes.keySet(), limit);
-        garbage.keySet().stream()
-                .filter(name -> Names.kind(name) == Names.Kind.OBJECT)
-                .forEach(object -> homes.put(object, cut.graph.kernelOf(object)));
-        homes.keySet().stream()
-                .collect(Collectors.groupingBy(homes::get, TreeMap::new, Collectors.toList()))
-                .forEach((kernel, objects) -> empty(probe, kernel, objects));
-        return found;
+        try (GraphCut cut = GraphCut.read(probe, search)) {
+            Longs findings = new Longs(cut.pages);
+            Cycles found = describe(probe, cut, limit, (kernel, name) -> {
+                findings.push(kernel);
+                findings.push(name);
+            });
+            Map<Integer, List<Long>> batches = new TreeMap<>();
+            for (long index = 0; index < findings.size(); index += 2) {
+                int kernel = (int) findings.get(index);
+                List<Long> batch = batches.computeIfAbsent(kernel, _ -> new ArrayList<>());
+                batch.add(findings.get(index + 1));
+                if (batch.size() == BATCH_OBJECTS) {
+                    empty(probe, kernel, batch);
+                }
+            }
+            batches.forEach((kernel, batch) -> empty(probe, kernel, batch));
+            return found;
+        }
     }
 
-    private static Map<Long, Integer> deadlocked(GraphCut cut) {
-        return cut.waits == null ? new TreeMap<>() : cut.waits.deadlocked();
-    }
-
-    private static void empty(Probe probe, int kernel, List<Long> objects) {
-        for (int done = 0; done < objects.size(); ) {
-            long[] batch = objects.subList(done, Math.min(objects.size(), done + BATCH_OBJECTS)).stream()
-                    .mapToLong(Long::longValue)
-                    .toArray();
+    /** Takes each name off the list once it is done. */
+    private static void empty(Probe probe, int kernel, List<Long> names) {
+        while (!names.isEmpty()) {
+            long[] batch = names.stream().mapToLong(Long::longValue).toArray();
             if (!(probe.ask(kernel, new AdminRequest.Collect(kernel, batch))
                     instanceof AdminReply.Decided(int count))) {
                 throw new IllegalStateException("kernel " + kernel + " stopped answering, so some cycles are left");
             }
-            done += count;
+            names.subList(0, count).clear();
         }
     }
 
-    private static Cycles describe(
-            Probe probe, GraphCut cut, Map<Long, Set<Long>> garbage, Set<Long> deadlocked, int limit) {
-        ObjectGraph graph = cut.graph;
-        List<List<Long>> groups = groups(garbage);
-        List<List<Long>> shown = groups.stream()
-                .sorted(Comparator.comparingInt(group -> -group.size()))
-                .limit(limit)
-                .toList();
+    private static Cycles describe(Probe probe, GraphCut cut, int limit, Finding also) {
+        Summary summary = new Summary(limit);
+        Finding found = (kernel, name) -> {
+            summary.add(kernel, name);
+            also.accept(kernel, name);
+        };
+        cut.waits.findDeadlocked(found);
+        cut.graph.findGarbage(found, summary::endGroup);
         Locator locator = new Locator(probe);
         return new Cycles(
-                shown.stream()
+                summary.largest.stream()
                         .map(group -> new Group(
-                                group.size(),
-                                group.stream()
-                                        .map(graph::kernelOf)
-                                        .distinct()
-                                        .sorted()
-                                        .toList(),
-                                group.stream()
-                                        .limit(SHOWN_MEMBERS)
-                                        .map(object -> member(probe, locator, object, garbage))
+                                group.objectCount,
+                                List.copyOf(group.kernels),
+                                group.firstObjects.stream()
+                                        .map(object -> member(probe, locator, object, cut.graph))
                                         .toList()))
                         .toList(),
-                groups.size(),
-                groups.stream().mapToLong(List::size).sum(),
-                deadlocked.stream().limit(limit).map(Names::show).toList(),
-                deadlocked.size(),
-                cut.waits != null,
+                summary.groupCount,
+                summary.objectCount,
+                summary.firstDeadlocks.stream().map(Names::show).toList(),
+                summary.deadlockCount,
                 probe.rowsRead());
     }
 
-    /** What each name holds, for those that no root leads to and that some cycle does. */
-    private static Map<Long, Set<Long>> garbage(ObjectGraph graph) {
-        Map<Long, Set<Long>> garbage = graph.unreachable();
-        dropAcyclic(garbage);
-        return garbage;
-    }
-
-    /** Removes what the counts will free by themselves. */
-    private static void dropAcyclic(Map<Long, Set<Long>> graph) {
-        Map<Long, Integer> holders = new HashMap<>();
-        graph.values().forEach(held -> held.forEach(name -> holders.merge(name, 1, Integer::sum)));
-        Deque<Long> unheld = new ArrayDeque<>(graph.keySet().stream()
-                .filter(name -> !holders.containsKey(name))
-                .toList());
-        while (!unheld.isEmpty()) {
-            for (long name : Objects.requireNonNullElse(graph.remove(unheld.pop()), Set.<Long>of())) {
-                if (holders.merge(name, -1, Integer::sum) == 0) {
-                    unheld.add(name);
-                }
-            }
+    private static <T> void keep(NavigableSet<T> first, T item, int most) {
+        first.add(item);
+        if (first.size() > most) {
+            first.pollLast();
         }
     }
 
-    /** The objects of each connected part. */
-    private static List<List<Long>> groups(Map<Long, Set<Long>> graph) {
-        Map<Long, List<Long>> neighbours = new HashMap<>();
-        graph.forEach((from, held) -> held.stream().filter(graph::containsKey).forEach(to -> {
-            neighbours.computeIfAbsent(from, _ -> new ArrayList<>()).add(to);
-            neighbours.computeIfAbsent(to, _ -> new ArrayList<>()).add(from);
-        }));
-        List<List<Long>> groups = new ArrayList<>();
-        for (long first : graph.keySet()) {
-            List<Long> objects = new ArrayList<>();
-            for (Deque<Long> next = new ArrayDeque<>(List.of(first)); !next.isEmpty(); ) {
-                long name = next.pop();
-                List<Long> around = neighbours.remove(name);
-                if (around != null) {
-                    next.addAll(around);
-                    if (Names.kind(name) == Names.Kind.OBJECT) {
-                        objects.add(name);
-                    }
-                }
-            }
-            if (!objects.isEmpty()) {
-                groups.add(objects.stream().sorted().toList());
-            }
-        }
-        return groups;
-    }
-
-    private static Member member(Probe probe, Locator locator, long object, Map<Long, Set<Long>> graph) {
+    private static Member member(Probe probe, Locator locator, long object, ObjectGraph graph) {
         long vat = locator.vatOf(object);
         Fact.Saved state = probe.row(probe.kernelOf(vat), Space.STATES, vat, object, Fact.Saved.class);
+        NavigableSet<Long> held = new TreeSet<>();
+        graph.garbageHeldBy(object).forEach(name -> keep(held, name, SHOWN_MEMBERS));
         return new Member(
                 Names.show(object),
                 locator.who(vat),
                 state == null ? "?" : Words.label(state.value()),
-                graph.getOrDefault(object, Set.of()).stream()
-                        .limit(SHOWN_MEMBERS)
-                        .map(Names::show)
-                        .toList());
+                held.stream().map(Names::show).toList());
     }
 }

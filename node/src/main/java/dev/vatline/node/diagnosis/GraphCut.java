@@ -17,44 +17,39 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the graphs of all objects and waits at one consistent cut, which is made as a backup's is. It blocks. */
-final class GraphCut {
+final class GraphCut implements AutoCloseable {
     private static final int KERNELS_AT_ONCE = 16;
     private static final int MOST_ATTEMPTS = 5;
-
-    /** About what an object, an entry or an edge costs the heap, with the search's own copies. */
-    private static final int ITEM_BYTES = 250;
 
     private final Probe probe;
     private final long id;
     private final Map<Integer, Integer> terms;
-    final ObjectGraph graph = new ObjectGraph();
-
-    /** Null if it did not fit beside the objects. */
-    @Nullable
-    WaitGraph waits = new WaitGraph();
-
     private final Map<Integer, Long> partsRead = new HashMap<>();
-    private final long heapBytes;
+    final GraphPages pages;
+    final ObjectGraph graph;
+    final WaitGraph waits;
 
-    private GraphCut(Probe probe, long id, Map<Integer, Integer> terms, long heapBytes) {
+    private GraphCut(Probe probe, long id, Map<Integer, Integer> terms, Cycles.Search search) {
         this.terms = terms;
         this.probe = probe;
         this.id = id;
-        this.heapBytes = heapBytes;
+        pages = new GraphPages(search.heapBytes(), search.folder());
+        graph = new ObjectGraph(pages);
+        waits = new WaitGraph(pages);
     }
 
-    /**
-     * Throws {@link IllegalStateException} unless every kernel took part. If a leader changes, it starts again.
-     *
-     * @param random a number that no other search has had
-     * @param heapBytes how much memory the graph may take
-     */
-    static GraphCut read(Probe probe, long random, long heapBytes) {
-        SplittableRandom ids = new SplittableRandom(random);
+    @Override
+    public void close() {
+        pages.close();
+    }
+
+    /** Throws {@link IllegalStateException} unless every kernel took part. If a leader changes, it starts again. */
+    static GraphCut read(Probe probe, Cycles.Search search) {
+        SplittableRandom ids = new SplittableRandom(search.random());
         Map<Integer, Integer> terms = probe.currentTerms();
         for (int attempt = 1; ; attempt++) {
             try {
-                return read(new GraphCut(probe, ids.nextLong(1, Long.MAX_VALUE), terms, heapBytes));
+                return read(new GraphCut(probe, ids.nextLong(1, Long.MAX_VALUE), terms, search));
             } catch (IllegalStateException failure) {
                 Map<Integer, Integer> earlier = terms;
                 terms = probe.currentTerms();
@@ -77,6 +72,9 @@ final class GraphCut {
             cut.checkKernels();
             cut.askAll(Step.READ);
             return cut;
+        } catch (RuntimeException failure) {
+            cut.close();
+            throw failure;
         } finally {
             cut.askAll(Step.END);
         }
@@ -118,18 +116,11 @@ final class GraphCut {
         if (part.number() != partsRead.merge(kernel, 1L, Long::sum)) {
             throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
         }
-        part.facts().forEach(fact -> graph.add(kernel, fact));
-        if (waits != null) {
-            for (GraphFact fact : part.facts()) {
-                waits.add(kernel, fact);
-            }
-            waits = graph.size() + waits.size() > heapBytes / ITEM_BYTES ? null : waits;
+        for (GraphFact fact : part.facts()) {
+            graph.add(kernel, fact);
+            waits.add(kernel, fact);
         }
         probe.noteRows(part.rows());
-        if (graph.size() > heapBytes / ITEM_BYTES) {
-            throw new IllegalStateException(
-                    "the cluster has more objects and references than fit in " + Words.size(heapBytes));
-        }
         return part.rows() > 0;
     }
 

@@ -170,9 +170,10 @@ class CycleCollectionTest {
 
         assertThatThrownBy(() -> collect(interrupted)).isInstanceOf(IllegalStateException.class);
         assertThat(folder.resolve("backup/manifest")).exists();
-        assertThatThrownBy(() -> Cycles.collect(probe(operator), new Cycles.Search(1, 1000), 0))
-                .hasMessageContaining("more objects and references than fit");
-        assertThat(collect(operator)).isEqualTo(VATS);
+        assertThatThrownBy(() -> Cycles.collect(probe(operator), new Cycles.Search(1, 1000, folder.resolve("none")), 0))
+                .hasMessageContaining("has no room in");
+        assertThat(Cycles.collect(probe(operator), new Cycles.Search(2, 1000, folder), 0).objectCount()).isEqualTo(VATS);
+        assertThat(folder.toFile().list()).containsExactly("backup");
     }
 
     private void start(long seed, Settings settings) {

@@ -137,9 +137,6 @@ class DeadlockSearchTest {
 
     /** This is a thousandth of three million waits, and of the eighth of 4 GiB that a node gives its search. */
     @Test
-    @ExpectedToFail(
-            value = "the search holds the whole cluster's waits in one node's heap",
-            withExceptions = AssertionError.class)
     void itEndsADeadlockAmongVeryManyWaits() {
         assertEndsADeadlockAmong(3000);
     }
@@ -185,9 +182,7 @@ class DeadlockSearchTest {
                 0);
         world.run(Duration.ofSeconds(10));
 
-        assertThat(found.hasSearchedDeadlocks())
-                .as("the waits fitted in the search's memory")
-                .isTrue();
+        assertThat(found.deadlockCount()).isOne();
         assertThat(knot.failure().map(Failure::type)).contains("Cycle");
         assertThat(waiting).noneMatch(Promise::isSettled);
     }
