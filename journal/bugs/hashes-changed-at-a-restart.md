@@ -18,7 +18,6 @@ What has only an identity gets a constant. So does its text, wherever the JDK is
 
 **Cost.** A library's own table of objects that have only an identity is as slow as a list. Data that was placed by an identity hash is not found by the new one, as after any restart before.
 
-**Still open.** Guava's list must give the JDK's tables the same hash as an equal `ArrayList`, which uses identities. So a package with such a collection is not rewritten.
-Its lists, sets and maps have stable hashes when a program asks, but a `Multimap` does not.
+**A library's collections.** Guava's list must give the JDK's tables the same hash as an equal `ArrayList`, which uses identities. So in a package with such a collection, a `hashCode` uses stable hashes only while a program is asking that very object.
 
-**Tests.** `IdentityHashesTest`. Its `soItIsByAClassBesideALibrarysCollections` is expected to fail.
+**Tests.** `IdentityHashesTest`.

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
@@ -11,19 +12,24 @@ import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one class so that it sees no identity hash, which would differ after a failover. Where it asks for a hash it
@@ -55,9 +61,21 @@ final class IdentityHiding implements CodeTransform {
     private final Rewriter jar;
     private final ClassModel model;
 
+    private final @Nullable MethodModel method;
+
     IdentityHiding(Rewriter jar, ClassModel model) {
+        this(jar, model, null);
+    }
+
+    private IdentityHiding(Rewriter jar, ClassModel model, @Nullable MethodModel method) {
         this.jar = jar;
         this.model = model;
+        this.method = method;
+    }
+
+    /** For the code of one of the class's methods. */
+    IdentityHiding in(MethodModel one) {
+        return new IdentityHiding(jar, model, one);
     }
 
     /** Says so if the class is a record that has the compiler's hash, which the JDK's tables go on using. */
@@ -100,10 +118,29 @@ final class IdentityHiding implements CodeTransform {
             out.invokestatic(HASHES, isOfSuper ? "ofIdentity" : "ofReceiver", MethodTypeDesc.of(CD_int, CD_Object));
         } else if (hashing != null && isGeneral(call.typeSymbol().parameterType(0)) && !jar.mustHashAsTheJdk(model)) {
             out.invokestatic(HASHES, hashing, call.typeSymbol());
+        } else if (((isOfEveryObject(call, "hashCode", CD_int) && !isOfSuper)
+                        || "of".equals(hashing)
+                        || member.equals("java/util/Objects.hash"))
+                && onlyMakesAHash()) {
+            if ("ofAll".equals(hashing)) {
+                out.invokestatic(ClassDesc.of("java.util.Arrays"), "asList", MethodTypeDesc.of(CD_List, OBJECTS));
+            }
+            (Objects.requireNonNull(method).flags().has(AccessFlag.STATIC) ? out.aconst_null() : out.aload(0))
+                    .invokestatic(HASHES, "ofPartIfAsked", MethodTypeDesc.of(CD_int, CD_Object, CD_Object));
         } else {
             return false;
         }
         return true;
+    }
+
+    /** One that keeps its result would later give it to the JDK's tables too. */
+    private boolean onlyMakesAHash() {
+        return method != null
+                && method.methodName().stringValue().startsWith("hashCode")
+                && method.code().stream()
+                        .flatMap(CodeModel::elementStream)
+                        .noneMatch(element ->
+                                element instanceof FieldInstruction field && field.opcode() == Opcode.PUTFIELD);
     }
 
     /** Puts stand-ins in the place of what a call is about to print. */

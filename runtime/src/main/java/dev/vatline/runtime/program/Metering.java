@@ -96,7 +96,7 @@ final class Metering implements CodeTransform {
                     && method.code().orElse(null) instanceof CodeAttribute code
                     && !isTrivial(method, code)) {
                 Metering metering = new Metering(code, method, canLock);
-                builder.transformMethod(method, MethodTransform.transformingCode(metering.andThen(hiding)));
+                builder.transformMethod(method, MethodTransform.transformingCode(metering.andThen(hiding.in(method))));
             } else {
                 builder.with(element);
             }

@@ -8,9 +8,11 @@ import java.time.Period;
 import java.time.chrono.ChronoPeriod;
 import java.time.chrono.Chronology;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +31,22 @@ public final class StableHashes {
 
     private static final int FACTOR = 31;
 
+    /** The object whose own {@code hashCode} is running because a stable hash was asked of it. */
+    private static final ThreadLocal<@Nullable Object> ASKED = new ThreadLocal<>();
+
     private StableHashes() {}
+
+    /**
+     * In place of a part's hash, in the {@code hashCode} of a class that must agree with the JDK's collections. That gives tables
+     * the JDK's hash, and programs a stable one.
+     *
+     * @param whole null in a static method
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public static int ofPartIfAsked(@Nullable Object part, @Nullable Object whole) {
+        Object asked = ASKED.get();
+        return asked != null && (whole == null || whole == asked) ? of(part) : Objects.hashCode(part);
+    }
 
     /** In place of {@code value.hashCode()}. */
     public static int ofReceiver(Object value) {
@@ -75,8 +92,34 @@ public final class StableHashes {
             case DecimalFormatSymbols symbols -> symbols.getLocale().hashCode();
             case CompactNumberFormat format -> format.getGroupingSize();
             case Comparator<?> _ when Author.OF_HASH.get(value.getClass()) == Author.PLATFORM -> OF_AN_IDENTITY;
+            case Collection<?> items
+            when Author.OF_HASH.get(value.getClass()) == Author.JAR
+                    && ofBag(items, Objects::hashCode) == items.hashCode() -> ofBag(items, StableHashes::ofPart);
+            case Object _ when Author.OF_HASH.get(value.getClass()) == Author.JAR -> ask(value);
             default -> value.hashCode();
         };
+    }
+
+    /** The formula of libraries' multisets, some of which work their hash out when they are made. */
+    private static int ofBag(Collection<?> items, ToIntFunction<@Nullable Object> hashing) {
+        Map<@Nullable Object, Integer> counts = new HashMap<>();
+        for (Object item : items) {
+            Meter.current().step();
+            counts.merge(item, 1, Integer::sum);
+        }
+        return counts.entrySet().stream()
+                .mapToInt(each -> hashing.applyAsInt(each.getKey()) ^ each.getValue())
+                .sum();
+    }
+
+    private static int ask(Object value) {
+        Object outer = ASKED.get();
+        ASKED.set(value);
+        try {
+            return value.hashCode();
+        } finally {
+            ASKED.set(outer);
+        }
     }
 
     /** A lambda's class has an address in its name. */

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No identity hash reaches a program's results. Where the JDK's hash or text has none, a program gets just that. */
 class IdentityHashesTest {
@@ -59,10 +58,22 @@ class IdentityHashesTest {
         assertHashedByName(KOTLIN, "new kotlin.Pair<>(1, x).hashCode()");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soItIsByAClassBesideALibrarysCollections() {
-        assertHashedByName(GUAVA, "com.google.common.collect.ImmutableMultimap.of(1, x).hashCode()");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ImmutableMultimap.of(1, x)",
+                "LinkedListMultimap.create(com.google.common.collect.ImmutableMultimap.of(com.google.common.collect.ImmutableList.of(x), 1))",
+                "ImmutableMultiset.of(x, x)",
+                "HashMultiset.create(List.of(x))",
+                "ImmutableTable.of(1, x, x)"
+            })
+    void soItIsByAClassBesideALibrarysCollections(String value) {
+        assertHashedByName(GUAVA, "com.google.common.collect." + value + ".hashCode()");
+        assertThat(run(
+                        GUAVA,
+                        "var x = Ccy.EUR; var one = com.google.common.collect.%1$s; var all = new HashSet<Object>(List.of(one)); one.hashCode(); result = all.contains(one) && all.contains(com.google.common.collect.%1$s);"
+                                .formatted(value)))
+                .isEqualTo(true);
     }
 
     @Test
