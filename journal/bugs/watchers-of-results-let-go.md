@@ -7,7 +7,7 @@
 **Fix.** The place remembers the cancelled ticket, and the reply loses that watcher when the call ends or moves on. A kernel's watchers for the operator share one ticket, so one stands for all in a place.
 The census counts a place's watchers after its first among its `tickets`.
 
-**Cost.** An optional name in a place's row. If many ignored calls return one promise and it fails, the failure is listed once for each kernel, and not once for each call.
+**Cost.** An optional name in a place's row. The watcher that stands for all [counts them](ignored-failures-counted-once.md).
 
 **Test.** `HandedOnPromisesTest`. `FactsTest` expects one more entry in the census, which is a watcher.
 

@@ -1,17 +1,10 @@
 package dev.vatline.kernel.examine;
 
-import java.util.stream.LongStream;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * Finds the objects that nothing can reach, in a consistent cut of all kernels. Those stay unreachable for ever.
@@ -119,10 +112,13 @@ public final class ObjectGraph {
     private void markAlive() {
         graph.nodes()
                 .filter(node -> !Names.isPromise(nameOf(node)))
-                .filter(node -> unexplainedWeights.get(node) != 0 || vats.get(node) == Names.NONE || movingVats.contains(vats.get(node)))
+                .filter(node -> unexplainedWeights.get(node) != 0
+                        || vats.get(node) == Names.NONE
+                        || movingVats.contains(vats.get(node)))
                 .forEach(roots::push);
         entries.nodes()
-                .filter(entry -> unexplainedMentions.get(entry) != 0 || movingVats.contains(entries.keyOf(entry).major()))
+                .filter(entry -> unexplainedMentions.get(entry) != 0
+                        || movingVats.contains(entries.keyOf(entry).major()))
                 .forEach(entry -> roots.push(node(entries.keyOf(entry).minor())));
         while (roots.size() > 0) {
             long node = roots.pop();

@@ -1,20 +1,11 @@
 package dev.vatline.kernel.examine;
 
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Finds the promises that wait for themselves, in a consistent cut of all kernels. Those would wait for ever.
@@ -81,7 +72,8 @@ public final class WaitGraph {
                 parts.set(graph.link(waiter, graph.node(waits.on())), waits.parts());
             }
             case GraphFact.MovingVat(long vat) -> movingVats.add(vat);
-            case GraphFact.Alive(long name) when Names.kind(name) == Names.Kind.RESOLVER -> inUse.push(graph.node(nodeOf(name)));
+            case GraphFact.Alive(long name)
+            when Names.kind(name) == Names.Kind.RESOLVER -> inUse.push(graph.node(nodeOf(name)));
             default -> {}
         }
     }
@@ -127,7 +119,10 @@ public final class WaitGraph {
 
     /** A stuck node always waits for another. */
     private long obstacle(long node) {
-        long edge = graph.edgesFrom(node).filter(each -> isStuck(graph.to(each))).findFirst().orElseThrow();
+        long edge = graph.edgesFrom(node)
+                .filter(each -> isStuck(graph.to(each)))
+                .findFirst()
+                .orElseThrow();
         graph.skipTo(edge);
         return graph.to(edge);
     }
@@ -150,7 +145,8 @@ public final class WaitGraph {
     }
 
     private LongStream ring(long first) {
-        return LongStream.concat(LongStream.of(first), LongStream.iterate(obstacle(first), node -> node != first, this::obstacle));
+        return LongStream.concat(
+                LongStream.of(first), LongStream.iterate(obstacle(first), node -> node != first, this::obstacle));
     }
 
     /** Marks nodes as able to go on, and all that then can. Nothing changes until all have been listed. */

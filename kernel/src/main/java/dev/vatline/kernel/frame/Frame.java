@@ -90,8 +90,26 @@ public sealed interface Frame
     /**
      * Says that a call's maker gives up its result's count without a look. It follows the result to wherever the answer
      * is or will be, and has a failure listed or kept there.
+     *
+     * @param times how many results it stands for. Before version 5 it is always 1.
      */
-    record Unseen(long target, Look look, long[] via) implements Frame {}
+    record Unseen(long target, Look look, long[] via, long times) implements Frame {
+        private static final int LOOKS = Look.values().length;
+
+        public Unseen(long target, Look look, long[] via) {
+            this(target, look, via, 1);
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        private long lookAndTimes() {
+            return look.ordinal() + LOOKS * (times - 1);
+        }
+
+        @SuppressWarnings("EnumOrdinal")
+        private static Unseen of(long target, long lookAndTimes, long[] via) {
+            return new Unseen(target, Look.values()[(int) (lookAndTimes % LOOKS)], via, 1 + lookAndTimes / LOOKS);
+        }
+    }
 
     /** Whether the maker of a call looks at its failure. Stored by position. */
     enum Look {
@@ -173,7 +191,7 @@ public sealed interface Frame
             }
             case Debited(Charge charge) -> charge.write(out.tag(27));
             case Unseen unseen ->
-                out.tag(8).name(unseen.target).choice(unseen.look).names(unseen.via);
+                out.tag(8).name(unseen.target).number(unseen.lookAndTimes()).names(unseen.via);
             case Verdict verdict -> out.tag(30).name(verdict.place).optional(verdict.unseen, Outcome::write);
             case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
         }
@@ -194,7 +212,7 @@ public sealed interface Frame
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
-            case 8 -> new Unseen(in.name(), in.choice(Look.values()), in.names());
+            case 8 -> Unseen.of(in.name(), in.amount(), in.names());
             case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name());

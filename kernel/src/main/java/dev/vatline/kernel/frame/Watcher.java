@@ -14,12 +14,24 @@ import dev.vatline.base.Names;
  * @param ran whether the watched promise is the result of a call that ran, so that no failure may say otherwise
  * @param via the promises that it has come through
  * @param isSole whether it is for a result that has no place, so that nothing but its answer will tell of a failure
+ * @param times how many ignored results it stands for, if it watches for the operator. Before version 5 it is always 1.
  */
-public record Watcher(int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole) {
+public record Watcher(
+        int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole, long times) {
     private static final int RAN = 1;
     private static final int SOLE = 2;
+    private static final int ONCE_MORE = 4;
 
     public static final Watcher PROBE = of(0, Names.NONE, Names.NONE);
+
+    public Watcher(int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole) {
+        this(kernel, holder, ticket, carrier, ran, via, isSole, 1);
+    }
+
+    /** This watcher, standing for another too. */
+    public Watcher plus(Watcher other) {
+        return new Watcher(kernel, holder, ticket, carrier, ran, via, isSole, times + other.times);
+    }
 
     /** For a vat or a place in the kernel that made its name. */
     public static Watcher of(int kernel, long holder, long ticket) {
@@ -27,16 +39,16 @@ public record Watcher(int kernel, long holder, long ticket, long carrier, boolea
     }
 
     public Watcher sole() {
-        return new Watcher(kernel, holder, ticket, carrier, ran, via, true);
+        return new Watcher(kernel, holder, ticket, carrier, ran, via, true, times);
     }
 
     /** This watcher, once it has gone past a result whose call may have run. */
     public Watcher past(boolean callRan) {
-        return callRan && !ran ? new Watcher(kernel, holder, ticket, carrier, true, via, isSole) : this;
+        return callRan && !ran ? new Watcher(kernel, holder, ticket, carrier, true, via, isSole, times) : this;
     }
 
     public Watcher through(long[] path) {
-        return new Watcher(kernel, holder, ticket, carrier, ran, path, isSole);
+        return new Watcher(kernel, holder, ticket, carrier, ran, path, isSole, times);
     }
 
     /** Whether it only looks for a cycle, and wants no answer. */
@@ -49,7 +61,7 @@ public record Watcher(int kernel, long holder, long ticket, long carrier, boolea
                 .name(holder)
                 .name(ticket)
                 .name(carrier)
-                .number((ran ? RAN : 0) | (isSole ? SOLE : 0))
+                .number((ran ? RAN : 0) | (isSole ? SOLE : 0) | (times - 1) * ONCE_MORE)
                 .names(via);
     }
 
@@ -58,7 +70,15 @@ public record Watcher(int kernel, long holder, long ticket, long carrier, boolea
         long holder = in.name();
         long ticket = in.name();
         long carrier = in.name();
-        int flags = in.below(2 * SOLE);
-        return new Watcher(kernel, holder, ticket, carrier, (flags & RAN) != 0, in.names(), (flags & SOLE) != 0);
+        long flags = in.amount();
+        return new Watcher(
+                kernel,
+                holder,
+                ticket,
+                carrier,
+                (flags & RAN) != 0,
+                in.names(),
+                (flags & SOLE) != 0,
+                1 + flags / ONCE_MORE);
     }
 }

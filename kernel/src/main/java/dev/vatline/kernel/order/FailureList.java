@@ -11,7 +11,11 @@ public interface FailureList {
     long KEPT = 1;
 
     /** Lists a failure that has no call to send again. */
-    void add(Outcome.Failure failure);
+    default void add(Outcome.Failure failure) {
+        add(failure, 1);
+    }
+
+    void add(Outcome.Failure failure, long times);
 
     /** Lists the call that was undone when a promise failed, and returns false if none was kept. */
     boolean addUndoneCall(long promise);

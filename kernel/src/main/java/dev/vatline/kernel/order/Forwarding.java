@@ -93,7 +93,7 @@ public record Forwarding(
         if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
-            places.watchers.add(place.watchers, watch.watcher());
+            places.watch(place, watch.watcher());
         }
         places.tend(watch.target(), place);
     }
@@ -125,7 +125,7 @@ public record Forwarding(
 
     /** One stands for all who give up on a promise that stays unresolved, so they do not pile up in it. */
     void unseen(Frame.Unseen frame, Place place) {
-        if (!places.holdsUnseen(frame.target(), place)) {
+        if (!places.joinUnseen(frame, place)) {
             enqueue(frame.target(), place, frame);
         }
     }

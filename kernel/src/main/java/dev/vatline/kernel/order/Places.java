@@ -103,14 +103,33 @@ public final class Places {
         }
     }
 
+    /** Adds a watcher in place of any with its ticket. */
+    void watch(Place place, Watcher watcher) {
+        boolean counts = Replies.isOperator(watcher.holder(), watcher.ticket()) && store.version() >= Versions.SECOND;
+        Watcher earlier = counts ? watchers.remove(place.watchers, watcher.ticket()) : null;
+        watchers.add(place.watchers, earlier == null ? watcher : watcher.plus(earlier));
+    }
+
     void hold(long promise, Place place, Frame frame) {
         place.heldBytes += frame.sizeBytes();
         held.push(promise, place.held, frame);
     }
 
-    /** Whether the last frame that it holds would list its failure already. */
-    boolean holdsUnseen(long promise, Place place) {
-        return !place.held.isEmpty() && held.get(promise, place.held.tail() - 1) instanceof Frame.Unseen;
+    /** Has the last frame that it holds stand for this one too, and returns false if that is of another kind. */
+    boolean joinUnseen(Frame.Unseen frame, Place place) {
+        long index = place.held.tail() - 1;
+        if (place.held.isEmpty()
+                || !(held.get(frame.target(), index) instanceof Frame.Unseen last)
+                || (last.look() == Frame.Look.NOT_YET) != (frame.look() == Frame.Look.NOT_YET)) {
+            return false;
+        }
+        if (store.version() >= Versions.SECOND) {
+            held.replace(
+                    frame.target(),
+                    index,
+                    _ -> new Frame.Unseen(last.target(), last.look(), last.via(), last.times() + frame.times()));
+        }
+        return true;
     }
 
     Frame firstHeld(long promise, Place place) {

@@ -166,7 +166,7 @@ public record Relay(
     private void awaitValue(Place place, @Nullable Watcher watcher) {
         place.cause = Names.NONE;
         if (watcher != null) {
-            places.watchers.add(place.watchers, watcher);
+            places.watch(place, watcher);
         }
     }
 }

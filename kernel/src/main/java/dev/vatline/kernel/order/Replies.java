@@ -142,7 +142,7 @@ public record Replies(
         }
         place.ran = true;
         if (place.isUnwanted()) {
-            places.watchers.add(place.watchers, operator());
+            places.watch(place, operator());
         }
     }
 
@@ -161,7 +161,10 @@ public record Replies(
         }
         transit.discard(resolved.answer().copies());
         if (resolved.answer().outcome() instanceof Outcome.Failure failure) {
-            failures.get().add(failure);
+            failures.get()
+                    .add(
+                            failure,
+                            Names.kind(resolved.ticket()) == Names.Kind.OBJECT ? Names.serial(resolved.ticket()) : 1);
         }
         return true;
     }
@@ -197,6 +200,8 @@ public record Replies(
         }
         store.noteBytes(answer.sizeBytes());
 
-        envelope.fill(new Frame.Resolved(watcher.holder(), watcher.ticket(), answer));
+        // The operator needs no ticket, and none is an object. So that kind can say how many results the answer is for.
+        long ticket = watcher.times() == 1 ? watcher.ticket() : Names.of(0, watcher.times(), Names.Kind.OBJECT);
+        envelope.fill(new Frame.Resolved(watcher.holder(), ticket, answer));
     }
 }

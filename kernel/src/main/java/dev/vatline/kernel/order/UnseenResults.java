@@ -37,7 +37,7 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
     /** Notes that the holder will never look. */
     public void letGo(Entry entry, boolean mayRetry) {
         if (entry.attention == Attention.OWED && entry.handle.weight > 0) {
-            tell(entry.handle, mayRetry ? Frame.Look.NEVER : Frame.Look.PERHAPS, Via.NONE);
+            tell(entry.handle, mayRetry ? Frame.Look.NEVER : Frame.Look.PERHAPS);
         } else if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
             if (mayRetry && entry.via.length > 0) {
                 decide(entry, failure);
@@ -59,8 +59,8 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
         entry.attention = Attention.NONE;
     }
 
-    private void tell(Handle result, Frame.Look look, long[] via) {
-        handles.emit(result, Handles.Order.LAZY, new Frame.Unseen(result.name, look, via));
+    private void tell(Handle result, Frame.Look look) {
+        handles.emit(result, Handles.Order.LAZY, new Frame.Unseen(result.name, look, Via.NONE));
     }
 
     /**
@@ -89,7 +89,7 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
                 && (entry.waiters().isEmpty() || entry.kept > 0);
         entry.attention = stays ? Attention.OWED : Attention.NONE;
         if (stays && via.length > 0) {
-            tell(entry.handle, Frame.Look.NOT_YET, Via.NONE);
+            tell(entry.handle, Frame.Look.NOT_YET);
         }
     }
 
@@ -111,13 +111,17 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
         if (place.value instanceof Outcome.Failure failure) {
             if (unseen.look() == Frame.Look.NOT_YET) {
                 failures.get().keepUndoneCall(unseen.target());
-            } else if (!(unseen.look() == Frame.Look.NEVER
+                return;
+            }
+            boolean hasCall = unseen.look() == Frame.Look.NEVER
                     && Via.count(via) == 1
-                    && failures.get().addUndoneCall(unseen.target()))) {
-                failures.get().add(failure);
+                    && failures.get().addUndoneCall(unseen.target());
+            long others = unseen.times() - (hasCall ? 1 : 0);
+            if (others > 0) {
+                failures.get().add(failure, others);
             }
         } else if (next != null && Names.isPromise(next.name)) {
-            tell(next, unseen.look(), via);
+            handles.emit(next, Handles.Order.LAZY, new Frame.Unseen(next.name, unseen.look(), via, unseen.times()));
         }
     }
 }

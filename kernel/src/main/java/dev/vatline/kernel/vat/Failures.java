@@ -127,25 +127,25 @@ public final class Failures implements FailureList {
     }
 
     @Override
-    public void add(Outcome.Failure whole) {
+    public void add(Outcome.Failure whole, long times) {
         Outcome.Failure failure = brief(whole);
         Row same = rows.peek(0, recent.getOrDefault(failure, Names.NONE));
         if (same != null) {
             Unobserved first = same.failure;
             Unobserved more =
-                    new Unobserved(first.id(), first.timeMillis(), "", Names.NONE, failure, first.times() + 1);
+                    new Unobserved(first.id(), first.timeMillis(), "", Names.NONE, failure, first.times() + times);
             rows.put(0, first.id(), new Row(Names.NONE, more));
             return;
         }
         if (recent.size() == RECENT_KINDS) {
             recent.clear();
         }
-        recent.put(failure, add(describe(Names.NONE, Names.NONE, whole)));
+        recent.put(failure, add(describe(Names.NONE, Names.NONE, whole, times)));
     }
 
     /** Records a failed step, and keeps its message. */
     public void record(long vat, Continuation message, Outcome.Failure failure) {
-        add(Names.isHost(message.object) ? describe(Names.NONE, Names.NONE, failure) : keep(vat, message, failure));
+        add(Names.isHost(message.object) ? describe(Names.NONE, Names.NONE, failure, 1) : keep(vat, message, failure));
     }
 
     /**
@@ -242,15 +242,15 @@ public final class Failures implements FailureList {
     }
 
     private Row keep(long vat, Continuation message, Outcome.Failure failure) {
-        Row row = describe(vat, message.object, failure);
+        Row row = describe(vat, message.object, failure, 1);
         continuations.keep(vat, row.failure.id(), message);
         return row;
     }
 
-    private Row describe(long vat, long object, Outcome.Failure failure) {
+    private Row describe(long vat, long object, Outcome.Failure failure, long times) {
         long id = store.fresh(Names.Kind.RECORD);
         long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
-        return new Row(vat, new Unobserved(id, timeMillis, vats.nameOf(vat), object, brief(failure), 1));
+        return new Row(vat, new Unobserved(id, timeMillis, vats.nameOf(vat), object, brief(failure), times));
     }
 
     private long add(Row row) {

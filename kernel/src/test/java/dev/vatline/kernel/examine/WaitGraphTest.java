@@ -1,12 +1,12 @@
 package dev.vatline.kernel.examine;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.LongBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WaitGraphTest {
@@ -23,7 +23,9 @@ class WaitGraphTest {
             }
         }
 
-        assertThat(pages.size() * Longs.PAGE_LONGS * Long.BYTES / 100_000).as("bytes for each wait").isBetween(16, 48);
+        assertThat(pages.size() * Longs.PAGE_LONGS * Long.BYTES / 100_000)
+                .as("bytes for each wait")
+                .isBetween(16, 48);
     }
 
     private static Key node(int serial, Names.Kind kind) {

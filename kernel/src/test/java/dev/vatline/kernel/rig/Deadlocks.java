@@ -1,12 +1,12 @@
 package dev.vatline.kernel.rig;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.WaitGraph;
 import dev.vatline.kernel.host.GraphScan;
 import dev.vatline.kernel.store.Space;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The search for deadlocks, on the rows that all kernels have sealed. */
 public final class Deadlocks {
@@ -23,8 +23,8 @@ public final class Deadlocks {
             }
         }
         SortedMap<Long, Integer> found = new TreeMap<>();
- graph.findDeadlocked((home, promise) -> found.put(promise, home));
- return found;
+        graph.findDeadlocked((home, promise) -> found.put(promise, home));
+        return found;
     }
 
     /** Returns how many promises it broke. */

@@ -1,28 +1,22 @@
 package dev.vatline.node.diagnosis;
 
-import dev.vatline.kernel.examine.Longs;
-import dev.vatline.kernel.examine.Finding;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.NavigableSet;
-import java.nio.file.Path;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Finding;
+import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import java.util.ArrayDeque;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 
 /**
  * Objects that nothing can reach, and that counts cannot free because they hold each other, and promises that wait for
@@ -68,8 +62,9 @@ public record Cycles(
 
     /** Keeps only what will be shown of the findings, which may be more than the heap holds. */
     private static final class Summary {
-        private static final Comparator<Outline> LARGEST_FIRST =
-                Comparator.comparingLong((Outline group) -> -group.objectCount).thenComparing(group -> group.firstObjects.first());
+        private static final Comparator<Outline> LARGEST_FIRST = Comparator.comparingLong(
+                        (Outline group) -> -group.objectCount)
+                .thenComparing(group -> group.firstObjects.first());
 
         final NavigableSet<Outline> largest = new TreeSet<>(LARGEST_FIRST);
         final NavigableSet<Long> firstDeadlocks = new TreeSet<>();

@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the graphs of all objects and waits at one consistent cut, which is made as a backup's is. It blocks. */
 final class GraphCut implements AutoCloseable {

@@ -77,6 +77,7 @@ final class GraphPages implements Longs.Pages, AutoCloseable {
         while (file.position() < start + MAPPED_BYTES) {
             file.write(zeros.hasRemaining() ? zeros : zeros.clear());
         }
-        return file.map(FileChannel.MapMode.READ_WRITE, start, MAPPED_BYTES, arena).asByteBuffer();
+        return file.map(FileChannel.MapMode.READ_WRITE, start, MAPPED_BYTES, arena)
+                .asByteBuffer();
     }
 }

@@ -172,7 +172,9 @@ class CycleCollectionTest {
         assertThat(folder.resolve("backup/manifest")).exists();
         assertThatThrownBy(() -> Cycles.collect(probe(operator), new Cycles.Search(1, 1000, folder.resolve("none")), 0))
                 .hasMessageContaining("has no room in");
-        assertThat(Cycles.collect(probe(operator), new Cycles.Search(2, 1000, folder), 0).objectCount()).isEqualTo(VATS);
+        assertThat(Cycles.collect(probe(operator), new Cycles.Search(2, 1000, folder), 0)
+                        .objectCount())
+                .isEqualTo(VATS);
         assertThat(folder.toFile().list()).containsExactly("backup");
     }
 

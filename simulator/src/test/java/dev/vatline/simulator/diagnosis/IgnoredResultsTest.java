@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's failure reaches its caller or the operator, and never both or neither. */
 class IgnoredResultsTest {
@@ -319,9 +318,6 @@ class IgnoredResultsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "one watcher stands for all of a kernel's ignored results",
-            withExceptions = AssertionError.class)
     void ignoredCallsThatReturnOnePromiseAreEachCountedWhenItFails() {
         for (int i = 0; i < 50; i++) {
             client.release(far.undecided());
