@@ -102,3 +102,16 @@ A change to a program's table first reads the old row if its object has ever sav
 | Log kept for a follower | 128 MiB while it is down, 8 GiB while it catches up | It gets a snapshot. |
 
 The first three can double during a checkpoint.
+
+## Compaction by levels
+
+Merging runs of like size wrote less, but one merge could need room for a whole kernel. So disks that were two thirds used [filled](bugs/compaction-filled-disks.md).
+Refusing a merge that cannot fit was not built, since a disk over half full could then never free its deleted rows. Compaction is now by levels, in tables of 4 MiB.
+
+| 960 MiB in 120 writes that each span all keys | Most room beyond the rows, MiB | Written, GB | Processor time, s |
+|---|---|---|---|
+| Runs of like size | 436 | 3.0 | 14 |
+| Levels of fixed sizes | 123 | 8.5 | 28 |
+| **Levels sized from the last**, which keep fewer overwritten rows | 232 | 8.1 | 29 |
+
+That is one run of each on a busy machine. The first two opened each other's folders and read every row.

@@ -483,7 +483,8 @@ final class Member {
 
     private Readiness readiness() {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
-        long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
+        long syncMillis = TimeUnit.NANOSECONDS.toMillis(
+                Math.max(writer.latestWriteNanos(), store.isStalled() ? HUNG_DISK_NANOS : 0));
         return new Readiness(
                 canLead,
                 context.wishes().fitness(),

@@ -9,6 +9,7 @@ import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.rejoin.DesiredMembers;
+import dev.vatline.log.store.ReplicaRows;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,7 @@ final class Steering {
     private final DiskScope scope;
     private final LeaderState leader;
     private final LogWriter writer;
+    private final ReplicaRows store;
     private final Leading leading;
     private final Peers peers;
     private final long beganNanos;
@@ -73,6 +75,7 @@ final class Steering {
         this.scope = source.scope();
         this.leader = leader;
         this.writer = source.writer();
+        this.store = source.store();
         this.leading = leading;
         this.peers = source.peers();
         this.beganNanos = scope.nowNanos();
@@ -81,8 +84,8 @@ final class Steering {
     }
 
     /** A leader whose disk hangs before its first entry is synced has no steering yet, and would never get it. */
-    static void handOverIfHung(LeaderState leader, LogWriter writer) {
-        if (TimeUnit.NANOSECONDS.toMillis(writer.unfinishedWriteNanos()) >= HUNG_DISK_MILLIS) {
+    static void handOverIfHung(LeaderState leader, LogWriter writer, ReplicaRows store) {
+        if (store.isStalled() || TimeUnit.NANOSECONDS.toMillis(writer.unfinishedWriteNanos()) >= HUNG_DISK_MILLIS) {
             leader.followers().stream()
                     .filter(follower -> follower.canLead() && isKeepingUp(follower))
                     .filter(follower -> follower.syncedIndex() == writer.log().lastIndex())
@@ -340,7 +343,8 @@ final class Steering {
     }
 
     private boolean isDiskStalled() {
-        return writer.unfinishedWriteNanos() > STALLED_DISK_NANOS;
+        return writer.unfinishedWriteNanos() > STALLED_DISK_NANOS
+                || (store.isStalled() && possibleLeaders().findAny().isPresent());
     }
 
     private boolean isUnwanted(int member) {

@@ -130,7 +130,7 @@ final class Term {
         if (steering != null) {
             steering.step();
         } else {
-            Steering.handOverIfHung(leader, writer);
+            Steering.handOverIfHung(leader, writer, source.store());
         }
     }
 

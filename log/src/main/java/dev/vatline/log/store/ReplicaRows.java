@@ -46,6 +46,9 @@ public final class ReplicaRows {
     /** For this long, checkpoints then give way to no other thread. */
     private static final long HURRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+    /** Writing that has waited this long for one checkpoint is held up by the disk, and not just by its own pace. */
+    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private record Frozen(Layer layer, LogPosition position, Members members) {}
 
     /** Held to write {@link PendingBatches}, and to replace the layers beneath those. */
@@ -66,6 +69,7 @@ public final class ReplicaRows {
     private long loggedBytes;
     private long frozenNanos;
     private long tidiedNanos;
+    private long writableNanos;
     private long hurriedUntilNanos;
     private boolean isSaving;
 
@@ -90,6 +94,7 @@ public final class ReplicaRows {
         this.onSaved = onSaved;
         this.frozenNanos = scope.nowNanos();
         this.tidiedNanos = frozenNanos;
+        this.writableNanos = frozenNanos;
         this.hurriedUntilNanos = frozenNanos;
     }
 
@@ -130,6 +135,9 @@ public final class ReplicaRows {
     }
 
     public void tick() {
+        if (!isFull()) {
+            writableNanos = scope.nowNanos();
+        }
         if (scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
             tidiedNanos = scope.nowNanos();
             if (saved.checkpoint != null) {
@@ -156,6 +164,11 @@ public final class ReplicaRows {
         return frozen != null && isLayerPast(1);
     }
 
+    /** Whether writing has waited for seconds for the checkpoint that is being saved. */
+    public boolean isStalled() {
+        return isSaving && isFull() && scope.nowNanos() - writableNanos >= STALL_NANOS;
+    }
+
     /** Whether writing is half way to having to wait. */
     public boolean isFilling() {
         return frozen != null && isLayerPast(0.5);
@@ -178,6 +191,7 @@ public final class ReplicaRows {
             return;
         }
         isSaving = true;
+        writableNanos = scope.nowNanos();
         SavedRows before = saved;
         Consumer<SavedRows> then = after -> {
             hurryIf(isFilling());

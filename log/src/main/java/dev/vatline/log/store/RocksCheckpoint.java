@@ -112,7 +112,7 @@ final class RocksCheckpoint implements Checkpoint {
         try (RocksCheckpoint checkpoint =
                 new RocksCheckpoint(folder, shared, RocksDB.openReadOnly(shared, list.toString()))) {
             for (LiveFileMetaData listed : checkpoint.database.getLiveFilesMetaData()) {
-                String name = Path.of(listed.fileName()).getFileName().toString();
+                String name = nameOf(listed);
                 if (!tables.remove(name) || size(folder, name) != listed.size()) {
                     throw new DamageException("the checkpoint in " + folder + " lacks all or part of " + name);
                 }
@@ -157,7 +157,9 @@ final class RocksCheckpoint implements Checkpoint {
     static RocksCheckpoint open(RealDisk folder, Options shared) {
         Drafts.delete(folder);
         boolean hasTables = !tables(folder).isEmpty();
-        if (!hasTables) {
+        if (hasTables) {
+            deleteUnlistedTables(folder, shared);
+        } else {
             folder.list().forEach(folder::delete);
         }
         try (Options options = new Options(shared).setCreateIfMissing(!hasTables)) {
@@ -167,6 +169,25 @@ final class RocksCheckpoint implements Checkpoint {
         } catch (RocksDBException e) {
             throw translate(folder, e);
         }
+    }
+
+    /** RocksDB deletes them only after it has written a new list, for which a compaction that was killed may have left no room. */
+    private static void deleteUnlistedTables(RealDisk folder, Options shared) {
+        Set<String> unlisted = tables(folder);
+        try (RocksDB database = RocksDB.openReadOnly(shared, folder.path().toString())) {
+            database.getLiveFilesMetaData().forEach(listed -> unlisted.remove(nameOf(listed)));
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+        if (!unlisted.isEmpty()) {
+            // They may be the inputs of a compaction whose record is not durable yet.
+            RocksManifest.settle(folder);
+            unlisted.forEach(folder::delete);
+        }
+    }
+
+    private static String nameOf(LiveFileMetaData table) {
+        return Path.of(table.fileName()).getFileName().toString();
     }
 
     @Override
@@ -252,7 +273,9 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     private void compact() {
-        try (CompactRangeOptions compacting = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+        try (CompactRangeOptions compacting = new CompactRangeOptions()
+                .setExclusiveManualCompaction(false)
+                .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             database.compactRange(database.getDefaultColumnFamily(), null, null, compacting);
         } catch (RocksDBException e) {
             // It was cancelled, or it met trouble that the next write will report.

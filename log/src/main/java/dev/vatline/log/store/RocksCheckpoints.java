@@ -25,11 +25,11 @@ public final class RocksCheckpoints implements Checkpoints {
     private static final long CACHE_BYTES = 64 << 20;
     private static final int READ_BYTES = 256 << 10;
 
-    /**
-     * Each write spans nearly all keys, so compaction by levels would rewrite the whole database every few checkpoints.
-     * Runs of like size are merged instead, once there are this many.
-     */
-    private static final int SORTED_RUNS = 8;
+    /** Compaction is by levels of small tables, so that it needs little room however many rows there are. See journal/checkpoints.md. */
+    private static final long TABLE_BYTES = 4 << 20;
+
+    /** Each write spans nearly all keys, so all of the first level is written again every few checkpoints. */
+    private static final long FIRST_LEVEL_BYTES = 16 << 20;
 
     private static @Nullable Options shared;
 
@@ -72,9 +72,12 @@ public final class RocksCheckpoints implements Checkpoints {
         return shared;
     }
 
-    /** Their blocks would otherwise stay until the cache was full. The option has no setter in Java. */
-    private static Options uncachingDeletedTables() {
+    /** The options that have no setter in Java. */
+    private static Options namedOptions() {
         Properties settings = new Properties();
+        // A table that goes straight to the last level would otherwise be written again at once.
+        settings.setProperty("bottommost_file_compaction_delay", "3600");
+        // The blocks of deleted tables would otherwise stay until the cache was full.
         settings.setProperty("uncache_aggressiveness", Integer.toString(Integer.MAX_VALUE));
         try (DBOptions database = new DBOptions();
                 ColumnFamilyOptions tables = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings)) {
@@ -92,11 +95,14 @@ public final class RocksCheckpoints implements Checkpoints {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true);
-        return uncachingDeletedTables()
+        return namedOptions()
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
+                .setCompactionStyle(CompactionStyle.LEVEL)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setTargetFileSizeBase(TABLE_BYTES)
+                .setMaxCompactionBytes(8 * TABLE_BYTES)
+                .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
                 .setWriteBufferSize(1 << 20)
                 .setBytesPerSync(1 << 20)
                 .setMaxBackgroundJobs(4)

@@ -29,6 +29,17 @@ record RocksManifest(RealDisk folder, String name, byte[] shortened) {
         return bytes.length == 0 ? null : new RocksManifest(folder, name, Arrays.copyOf(bytes, bytes.length - 1));
     }
 
+    /** Makes the list durable as it reads now. It is written again in place, since a failed sync leaves it only in the cache. */
+    static void settle(RealDisk folder) {
+        String name = currentName(folder);
+        byte[] bytes = read(folder, name);
+        try (Disk.File file = folder.open(name)) {
+            file.write(0, bytes, bytes.length);
+            file.sync();
+        }
+        folder.sync();
+    }
+
     /** Runs a test on a draft folder that has only this list. */
     <T> T tryOut(Function<Path, T> test) {
         String draftName = Drafts.fresh(folder, 1).getFirst();

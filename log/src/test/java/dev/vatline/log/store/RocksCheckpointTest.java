@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,13 +26,40 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.rocksdb.AbstractEventListener;
+import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 final class RocksCheckpointTest {
     private record Written(byte[] key, byte[] value) implements Checkpoint.Change {}
+
+    private static final class Compactions extends AbstractEventListener {
+        final AtomicLong running = new AtomicLong();
+        final AtomicLong mostBytes = new AtomicLong();
+
+        Compactions() {
+            super(EnabledEventCallback.ON_COMPACTION_BEGIN, EnabledEventCallback.ON_COMPACTION_COMPLETED);
+        }
+
+        @Override
+        public void onCompactionBegin(RocksDB database, CompactionJobInfo job) {
+            running.incrementAndGet();
+        }
+
+        @Override
+        public void onCompactionCompleted(RocksDB database, CompactionJobInfo job) {
+            long bytes = job.outputFiles().stream()
+                    .mapToLong(file -> Path.of(file).toFile().length())
+                    .sum();
+            mostBytes.accumulateAndGet(bytes, Math::max);
+            running.decrementAndGet();
+        }
+    }
 
     @TempDir
     Path folder;
@@ -72,6 +100,44 @@ final class RocksCheckpointTest {
                 Thread.sleep(10);
             }
             assertThat(cache.getUsage()).isLessThan(1_000_000);
+        }
+    }
+
+    @Test
+    void noCompactionNeedsRoomForMostOfTheRows() throws InterruptedException {
+        assertCompactionsAreSmall(40);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new write and the first level are compacted in one step",
+            withExceptions = AssertionError.class)
+    void norIfTheyCameInAFewLargeWrites() throws InterruptedException {
+        assertCompactionsAreSmall(3);
+    }
+
+    /** Writes 160 MB in all. Each write spans all keys, and waits for the compactions that it brings on. */
+    private void assertCompactionsAreSmall(int writes) throws InterruptedException {
+        RocksLibrary.load();
+        Random random = new Random(1);
+        RealDisk disk = RealDisk.at(folder);
+        try (LRUCache cache = new LRUCache(1 << 20);
+                Compactions compactions = new Compactions();
+                Options options = RocksCheckpoints.newOptions(cache).setListeners(List.of(compactions));
+                Checkpoint checkpoint = RocksCheckpoint.open(disk, options)) {
+            for (int write = 0; write < writes; write++) {
+                byte last = (byte) write;
+                List<Written> written = IntStream.range(0, 8000 / writes)
+                        .mapToObj(row ->
+                                new Written(new byte[] {1, (byte) (row >> 8), (byte) row, last}, new byte[20_000]))
+                        .toList();
+                written.forEach(row -> random.nextBytes(row.value()));
+                checkpoint.write(written);
+                do {
+                    Thread.sleep(10);
+                } while (compactions.running.get() > 0);
+            }
+            assertThat(compactions.mostBytes.get()).isBetween(1L, 80_000_000L);
         }
     }
 
@@ -132,6 +198,26 @@ final class RocksCheckpointTest {
             Files.createLink(folder.resolve("draft-0"), find(disk, ".sst"));
             checkpoint.write(List.of(new Written(new byte[] {2}, new byte[] {2})));
         }
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            assertThat(checkpoint.get(new byte[] {1, 7})).containsExactly(1);
+        }
+    }
+
+    /** A folder in place of the lock lets RocksDB write nothing, as a full disk does. */
+    @Test
+    void theTablesOfAKilledCompactionGoBeforeAnyNewFileIsNeeded() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(rows(() -> new byte[] {1}));
+        }
+        Path unfinished = Files.write(folder.resolve("000999.sst"), new byte[1000]);
+        disk.delete("LOCK");
+        Files.createDirectory(folder.resolve("LOCK"));
+
+        assertThatThrownBy(() -> new RocksCheckpoints().open(disk)).isInstanceOf(UncheckedIOException.class);
+
+        assertThat(unfinished).doesNotExist();
+        disk.delete("LOCK");
         try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
             assertThat(checkpoint.get(new byte[] {1, 7})).containsExactly(1);
         }

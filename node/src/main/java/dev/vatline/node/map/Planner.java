@@ -150,15 +150,15 @@ final class Planner {
             Optional<Integer> unfit = seat.replicas().stream()
                     .filter(node -> roll.isDead(node) || !draft.isActive(node))
                     .min(Comparator.comparing(roll::isPresent));
-            // A move that is under way is overtaken only when one of its nodes is gone, or it would never end.
-            if (unfit.isPresent()
-                    && (seat.leaving().isEmpty() || !roll.isPresent(unfit.get()))
-                    && canChange(seat, roll)) {
+            // This overtakes a move that is under way, which may be waiting for that very node.
+            if (unfit.isPresent() && canChange(seat, roll)) {
                 int from = unfit.get();
                 String region = draft.regionOf(from);
                 successor(seat, from, region)
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
-                        .or(() -> stillAtHand(seat, from))
+                        .or(() -> stillAtHand(seat, from)
+                                .filter(to -> !roll.isPresent(from)
+                                        || draft.regionOf(to).equals(region)))
                         .ifPresent(to -> make(
                                 new Shift(seat, from, to),
                                 draft.isActive(from) ? "its node is dead" : "its node is being removed"));

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of the leader's checkpoints is slow to finish, while its log's syncs are as quick as ever. */
 class StalledCheckpointTest {
@@ -27,9 +26,6 @@ class StalledCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a leader hands over only if a write of its log stalls",
-            withExceptions = AssertionError.class)
     void norDoesALongOneBesideTwoSoundReplicas() {
         assertCommitsGoOn(Duration.ofSeconds(40));
     }

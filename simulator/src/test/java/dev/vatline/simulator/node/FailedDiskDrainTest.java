@@ -7,7 +7,6 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One of three nodes is replaced by a fourth, under load. */
 class FailedDiskDrainTest {
@@ -21,9 +20,6 @@ class FailedDiskDrainTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a move that keeps its replica waits for that replica's vote",
-            withExceptions = AssertionError.class)
     void soIsOneWhoseDiskFailsEveryWrite() {
         world.node("east-2").failSyncs(true);
 
