@@ -185,10 +185,14 @@ final class MembersTest {
         }
     }
 
-    @Test
-    void aReplicaCanCrashWhileItTakesInALongBacklog() {
+    /** In parts of the usual size, the whole backlog takes only five writes. */
+    @ParameterizedTest
+    @CsvSource({"262144, 5", "1024, 11"})
+    void aReplicaCanCrashWhileItTakesInALongBacklog(int partBytes, int leastWrites) {
+        LogTuning usual = LogTuning.DEFAULT;
+        LogTuning tuning = new LogTuning(usual.overlayBytes(), usual.checkpointBytes(), usual.segmentBytes(), usual.retainedBytes(), partBytes);
         for (int write = 1; write < 12; write++) {
-            Group group = Group.started(write, 3, LogTuning.DEFAULT);
+            Group group = Group.started(write, 3, tuning);
             Machine behind = group.machine(2);
             behind.kill();
             Leadership leadership = group.leader().leadership;
@@ -202,6 +206,10 @@ final class MembersTest {
             group.await("the gate", () -> behind.status().lastIndex() > 0);
             behind.disk.crashAtWrite(write, behind::kill);
             group.run(1000);
+            assertThat(group.leader().status().lastIndex()).isGreaterThan(12_000);
+            if (write <= leastWrites) {
+                assertThat(behind.isUp()).as("up after write %d", write).isFalse();
+            }
             behind.disk.cancelCrash();
             behind.kill();
             behind.start();
