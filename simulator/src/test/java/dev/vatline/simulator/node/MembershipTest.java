@@ -2,6 +2,8 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.charter.Charter;
+import java.util.function.Consumer;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
@@ -116,6 +118,35 @@ class MembershipTest {
 
     @Test
     void callsGoOnWithoutTheKeepersAlsoAcrossRestartsInTurn() {
+        callsGoOnWithoutTheKeepersAfter(south -> {
+            for (SimulatedNode node : south) {
+                node.losePower();
+                node.restart();
+                world.run(Duration.ofSeconds(6));
+            }
+        });
+    }
+
+    /** Only the map could tell that their folders are the latest. The other regions' kernels need no override. */
+    @Test
+    void aRegionThatRestartsTogetherWithoutTheKeepersWaitsUntilItIsOverridden() {
+        callsGoOnWithoutTheKeepersAfter(south -> {
+            south.forEach(SimulatedNode::losePower);
+            south.forEach(SimulatedNode::restart);
+            world.run(Duration.ofSeconds(20));
+            List<ReplicaReport> kernels = south.stream()
+                    .flatMap(node -> node.replicas().stream())
+                    .filter(replica -> replica.group() != Charter.KEEPERS)
+                    .toList();
+            assertThat(kernels).isNotEmpty().noneMatch(ReplicaReport::isServing);
+            kernels.stream()
+                    .map(ReplicaReport::group)
+                    .distinct()
+                    .forEach(kernel -> operator.ask(new AdminRequest.OverrideGate(kernel)));
+        });
+    }
+
+    private void callsGoOnWithoutTheKeepersAfter(Consumer<List<SimulatedNode>> restarts) {
         start(World.plan());
         add("south-new", "south");
         operator.awaitMap(map -> map.kernels().size() == 10);
@@ -124,12 +155,7 @@ class MembershipTest {
         Traffic.Tally tally = client.await(Traffic.create(client, "newcomer", 9));
         world.node("east-0").losePower();
         world.node("west-0").losePower();
-        List<SimulatedNode> south = world.nodesIn("south");
-        for (SimulatedNode node : south) {
-            node.losePower();
-            node.restart();
-            world.run(Duration.ofSeconds(6));
-        }
+        restarts.accept(world.nodesIn("south"));
 
         assertThat(client.await(tally.count(1))).isEqualTo(1);
         traffic.finish();

@@ -54,9 +54,11 @@ final class Stage {
     Stage(Layout layout, Caps caps) {
         CURRENT.set(this);
         this.layout = layout;
+        // The first has the map. Only a kernel that restarts needs it, so all others must do without when A is cut off.
+        List<String> regions = new ArrayList<>(NAMES);
+        regions.add(layout == Layout.RESTARTING ? 0 : NAMES.size(), DIRECTOR);
         world = World.plan()
-                // The first has the map, which an actor's node needs after a restart, whatever route is held.
-                .regions(DIRECTOR, "A", "B", "C", "D", "E")
+                .regions(regions.toArray(String[]::new))
                 .nodesPerRegion(1)
                 .replicas(1)
                 .delays(CLIENT_TO_NODE, HOP)
@@ -70,7 +72,7 @@ final class Stage {
         bare = world.census();
         director = world.client(DIRECTOR);
         for (String name : NAMES) {
-            int kernel = 1 + (layout == Layout.ONE_KERNEL ? 0 : NAMES.indexOf(name));
+            int kernel = regions.indexOf(layout == Layout.ONE_KERNEL ? "A" : name);
             boolean isClient = layout.isClient(name);
             actors.put(name, new Actor(this, name, kernel, isClient, isClient ? outside(name) : inside(name, kernel)));
         }
