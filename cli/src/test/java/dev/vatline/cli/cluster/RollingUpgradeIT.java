@@ -3,6 +3,9 @@ package dev.vatline.cli.cluster;
 import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.node.charter.Charter;
+import java.util.Comparator;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -35,9 +38,7 @@ class RollingUpgradeIT {
     void aClientGoesOnWhileNodesAreUpgradedAndGoBack() throws Exception {
         Launcher old = Launcher.packaged(folder);
         Launcher next = buildNext(old);
-        // It ends by reading each kernel on the node that founded it, and the balancer would take one off a slow node.
-        ClusterPlan plan = ClusterPlan.of(2).regions(1).replicas(1).settings("[tuning]\nbalance = false");
-        LocalCluster cluster = LocalCluster.prepare(plan, folder.resolve("cluster"));
+        LocalCluster cluster = LocalCluster.prepare(ClusterPlan.of(2).regions(1).replicas(1), folder.resolve("cluster"));
         try {
             cluster.startAll(_ -> {});
             upgrade(cluster, old, next);
@@ -84,8 +85,11 @@ class RollingUpgradeIT {
             assertThat(tooLate.exitCode()).isOne();
         }
         cluster.killAll();
-        assertThat(cluster.nodes())
-                .flatMap(node -> formsOfAlarms(node, cluster.nodes().indexOf(node)))
+        assertThat(latestMap(cluster).liveKernels())
+                .hasSizeGreaterThanOrEqualTo(2)
+                .flatMap(seat -> seat.holders().stream()
+                        .flatMap(holder -> formsOfAlarms(cluster.nodes().get(holder), seat.kernel()).stream())
+                        .toList())
                 .containsOnly(SECOND_FORM);
         assertThat(old.run("node " + first.configFile()).output()).contains("Run a later release");
     }
@@ -115,9 +119,20 @@ class RollingUpgradeIT {
         Launcher.packaged(folder).succeed("status --wait 120");
     }
 
+    /** The balancer may have taken a kernel off a slow node. */
+    private static ClusterMap latestMap(LocalCluster cluster) {
+        return cluster.nodes().stream()
+                .map(node -> Charter.decode(DataFolder.load(node.dataFolder(), Charter.FILE)).map())
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseThrow();
+    }
+
     private static List<Integer> formsOfAlarms(LocalNode node, int kernel) {
         return DataFolder.peek(node.dataFolder(), storage -> {
                     List<Integer> forms = new ArrayList<>();
+                    if (!storage.groups().contains(kernel)) {
+                        return forms; // One end of a move that was under way.
+                    }
                     try (OfflineRows rows = new StoppedReplica(storage, kernel).rows()) {
                         Space.ALARMS.forEach(rows, (_, in) -> forms.add(in.tag()));
                     }
