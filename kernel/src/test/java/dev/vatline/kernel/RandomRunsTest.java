@@ -105,9 +105,7 @@ class RandomRunsTest {
         LongStream.range(0, SEEDS / 400)
                 .parallel()
                 .mapToObj(seed -> Plan.of(seed).inFineWeather())
-                .forEach(plan -> passed(
-                        plan,
-                        RandomRun.withUnpacedLinks(plan.with(plan.temperament().withPace(200, 100)))));
+                .forEach(plan -> passed(plan.with(plan.temperament().withPace(200, 100))));
     }
 
     private static RandomRun passed(Plan plan) {

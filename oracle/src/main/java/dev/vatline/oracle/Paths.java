@@ -18,9 +18,11 @@ final class Paths {
     private final Facts facts;
     private final Map<String, Integer> machines;
     private final long delayMillis;
+    private final Bursts bursts;
     private final Map<String, List<Stop>> byMessage = new HashMap<>();
 
-    Paths(Facts facts, Map<String, Integer> machines, long delayMillis) {
+    Paths(Facts facts, Map<String, Integer> machines, long delayMillis, Bursts bursts) {
+        this.bursts = bursts;
         this.facts = facts;
         this.machines = machines;
         this.delayMillis = delayMillis;
@@ -31,7 +33,7 @@ final class Paths {
     }
 
     Stop hop(Stop from, int machine) {
-        return new Stop(machine, from.millis + (from.machine == machine ? 0 : delayMillis));
+        return from.machine == machine ? from : new Stop(machine, bursts.departureMillis(from.machine, machine, from.millis) + delayMillis);
     }
 
     /** Starts where it was sent, and ends at its object. The message must lead to one. */

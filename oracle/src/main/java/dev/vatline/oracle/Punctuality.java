@@ -27,12 +27,17 @@ public final class Punctuality {
      * @param machines where each vat runs
      */
     public static Report check(List<Step> history, Map<String, Integer> machines, long delayMillis) {
+        return check(history, machines, delayMillis, new Bursts(Double.POSITIVE_INFINITY));
+    }
+
+    /** The same, where each hop may also wait for the end of a burst on its link. */
+    public static Report check(List<Step> history, Map<String, Integer> machines, long delayMillis, Bursts bursts) {
         Facts facts = new Facts(
                 history.stream()
                         .sorted(Comparator.comparingLong(Step::timeMillis))
                         .toList(),
                 _ -> {});
-        Paths paths = new Paths(facts, machines, delayMillis);
+        Paths paths = new Paths(facts, machines, delayMillis, bursts);
         List<Violation> violations = new ArrayList<>();
         long wakings = new Wakings(facts, paths).check(violations::add);
         Holdups holdups = new Holdups(facts, paths);

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.kernel.stream.PacketCosts;
+import dev.vatline.oracle.Bursts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,6 +18,9 @@ public final class Network {
     private final Map<List<Integer>, List<byte[]>> captured = new HashMap<>();
     private long packets;
     private long bytes;
+
+    /** Hears of every packet, unless it is null. */
+    Bursts bursts;
 
     Network(Rig rig, int kernels) {
         this.rig = rig;
@@ -55,6 +60,9 @@ public final class Network {
     void send(int from, int to, byte[] packet) {
         packets++;
         bytes += packet.length;
+        if (bursts != null) {
+            bursts.sent(from, to, rig.clock.wallMillis(), PacketCosts.of(packet));
+        }
         if (captured.containsKey(List.of(from, to))) {
             capture(from, to).add(packet);
             return;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.oracle.Bursts;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
@@ -28,6 +29,10 @@ public final class RandomRun {
     /** Table entries that one open promise may need: its places, and a handle and a ticket for each holder. */
     private static final int ENTRIES_PER_PROMISE = 25;
 
+    /** A link sends its largest grant, of 6 MiB, in four fifths of a round trip. */
+    private static final double LINK_BYTES_PER_MILLI = (6 << 20) / (0.8 * 2 * Network.DELAY_MILLIS);
+
+    private final Bursts bursts = new Bursts(LINK_BYTES_PER_MILLI);
     private final Plan plan;
     private final Journal journal = new Journal();
     private final Rig rig;
@@ -36,7 +41,7 @@ public final class RandomRun {
 
     private Punctuality.Report punctuality;
 
-    private RandomRun(Plan plan, int cachedRows, int chunkBytes) {
+    private RandomRun(Plan plan, int cachedRows) {
         this.plan = plan;
         Settings settings = Settings.DEFAULT;
         settings = new Settings(
@@ -45,8 +50,7 @@ public final class RandomRun {
                         settings.resendMillis(),
                         HOUR_MILLIS,
                         2 * HOUR_MILLIS,
-                        HOUR_MILLIS)
-                .withChunkBytes(chunkBytes);
+                        HOUR_MILLIS);
         if (plan.weather().contains(Weather.CUTS)) {
             settings = settings.with(new Caps(500, 1500, plan.seed() % 2 == 0 ? 1500 : Long.MAX_VALUE, 20_000, 1000));
             journal.add("operator", 0, List.of(new Event.MayBePaced(), new Event.MayBeCut("was cut")));
@@ -66,6 +70,9 @@ public final class RandomRun {
         rig = new Rig(
                 plan.seed(), plan.kernels(), plan.weather(), settings, machine -> delivery -> run(machine, delivery));
         rig.whenCut = vat -> journal.add("operator", 0, List.of(new Event.Cut(vat)));
+        if (plan.isTimed()) {
+            rig.network.bursts = bursts;
+        }
         director = new Director(rig, journal, plan);
     }
 
@@ -74,16 +81,11 @@ public final class RandomRun {
     }
 
     public static RandomRun of(Plan plan, int cachedRows) {
-        return played(new RandomRun(plan, cachedRows, Settings.DEFAULT.chunkBytes()));
-    }
-
-    /** The check of times assumes links with one fixed delay. Usual ones spread a burst of hundreds of calls over some milliseconds. */
-    public static RandomRun withUnpacedLinks(Plan plan) {
-        return played(new RandomRun(plan, 1000, 32 * Settings.DEFAULT.chunkBytes()));
+        return played(new RandomRun(plan, cachedRows));
     }
 
     public static RandomRun atNewestVersion(Plan plan) {
-        RandomRun run = new RandomRun(plan, plan.seed() % 2 == 0 ? 0 : 1000, Settings.DEFAULT.chunkBytes());
+        RandomRun run = new RandomRun(plan, plan.seed() % 2 == 0 ? 0 : 1000);
         run.rig.raiseVersion();
         return played(run);
     }
@@ -256,7 +258,7 @@ public final class RandomRun {
     private void judge() {
         List<Violation> violations = Oracle.check(journal.steps);
         if (violations.isEmpty() && plan.isTimed()) {
-            punctuality = Punctuality.check(journal.steps, director.homes, Network.DELAY_MILLIS);
+            punctuality = Punctuality.check(journal.steps, director.homes, Network.DELAY_MILLIS, bursts);
             violations = punctuality.violations();
         }
         if (!violations.isEmpty()) {
