@@ -139,7 +139,7 @@ Where a region has one node, such a vat waits for another region, and stops whil
 ## The rules in full
 
 A machine that was suspended may see no sign of it. So a turn that **uses time**, by calling `now()` or setting a timer or timeout for a duration, takes effect only once another node has confirmed that time.
-A call from another node brings that node's time, which is enough. After any other input, such as a client's, and every three seconds, the node must ask.
+A call from another node brings that node's time, which is enough. After any other input, such as a client's, and every three seconds, the node must ask. While turns use the time, it [asks ahead](bugs/time-lapsed-under-steady-use.md).
 The vat then waits for one round trip to the nearest node, which also covers the calls that were queued for it. If the time was wrong, or the answer takes over a second, the turn runs again.
 In a region of four or more nodes it needs two answers. With too few nodes in reach the vat goes on waiting, and `status` says so. Other vats pay nothing.
 In such a region, a kernel whose turns use time 300 times a second asks before it takes a client's call, for at most 50 ms. So that call waits for the round trip, and those vats do not.

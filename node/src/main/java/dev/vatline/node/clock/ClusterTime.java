@@ -18,6 +18,9 @@ public final class ClusterTime {
     /** With no input, a node that has slept would otherwise run its timers on a stale time for ever. */
     private static final long CONFIRMED_MILLIS = 3_000;
 
+    /** Longer than a round trip. */
+    private static final long RENEWAL_MILLIS = 1_000;
+
     private volatile long offsetMillis;
     private volatile boolean isAgreed;
     private volatile boolean isAlone;
@@ -144,6 +147,10 @@ public final class ClusterTime {
 
     boolean isInDoubt(Loop loop) {
         return dispelledDoubts.get() < doubts.get() || loop.elapsedMillis() >= confirmedUntilMillis;
+    }
+
+    boolean isAboutToLapse(Loop loop) {
+        return loop.elapsedMillis() >= confirmedUntilMillis - RENEWAL_MILLIS;
     }
 
     /** Whether it can vouch for the time. A clock that has just jumped ahead may mean that this machine has slept. */

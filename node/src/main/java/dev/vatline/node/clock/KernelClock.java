@@ -34,6 +34,7 @@ public final class KernelClock implements TimeWitness {
 
     private boolean isConfirmingNews;
     private boolean isConfirmingHearsay;
+    private boolean isRenewing;
     private int readings;
     private long countedMillis;
     private long muchReadUntilMillis = Long.MIN_VALUE;
@@ -138,6 +139,14 @@ public final class KernelClock implements TimeWitness {
         }
     }
 
+    /** While turns use the time, it is confirmed again before one has to wait for that. */
+    private void renew() {
+        if (!isRenewing && !time.isAlone() && time.isAboutToLapse(loop)) {
+            isRenewing = true;
+            time.confirm(loop, () -> loop.execute(() -> isRenewing = false));
+        }
+    }
+
     /** Comes before any other input. */
     public void doubt() {
         time.doubt();
@@ -151,6 +160,7 @@ public final class KernelClock implements TimeWitness {
         boolean isBorneOut =
                 !time.isInDoubt(loop) && time.offsetMillis() - offsetMillis <= ClusterTime.TOLERANCE_MILLIS;
         if ((time.isAlone() || isBorneOut) && time.wallErrorMillis(loop) <= ClusterTime.TOLERANCE_MILLIS) {
+            renew();
             return NO_DOUBT;
         }
         if (wanted <= sent) {
