@@ -12,6 +12,18 @@ A third of the runs of `sim --abandon` now also break promises, before, between 
 
 **Cost.** `Observer` has one more method.
 
-**Left.** A vat that really was in a lost kernel counts as affected for the whole run, since its places, its objects' rows and others' hints may still be there. With a low cap, any reference may still arrive broken.
+A later review found more.
 
-**Test.** `OracleTest.aCutExcusesOnlyTheSendsOfTheVatThatWasCut`, and `LossReachTest`.
+| What was excused | Now |
+|---|---|
+| After a loss, a promise could break for a vat that had seen its value | What a vat has seen is final. Only a copy that it is given after letting go may differ. |
+| A vat that was ever in a lost kernel, for the whole run | Only what it made, decided or held until it left. Calls to those objects count too, since the lost kernel may relay them: leaving that out gave one false alarm in 170 runs. |
+| With a low cap, any reference could arrive broken, and any promise fail as cut | An argument is broken only after its sender's own send on it went missing. A value or a promise must lead to a reference on which someone's did. |
+| Any group that waited for a lost node was overridden | Only if the run had restarted the waiting replica during the loss, or had cut a voter off for three seconds. |
+| Kernel 0 was never retired among lost pairs | The checker's vat and the sessions go to a safe kernel that the run does not retire. |
+| A restart came six seconds after a death at the earliest | One also comes sooner. Only groups on both nodes may then wait, and their override must lose nothing. |
+| A cluster's only node never had a wrong clock | It may. Only the check of the time ends then. |
+| Long timed runs had links that did not pace | A hop may wait only while its link sends at its full rate. |
+| Confirming the time was free in timed runs | It is free only after a client's call or an idle second, and must take one round trip. That [found a bug](time-lapsed-under-steady-use.md). |
+
+**Test.** `OracleTest.aCut*` and `aReferenceArrivesBroken*`, and `LossReachTest`.

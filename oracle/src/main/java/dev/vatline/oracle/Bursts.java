@@ -31,6 +31,8 @@ public final class Bursts {
     long departureMillis(int from, int to, long readyMillis) {
         NavigableMap<Long, Double> bursts = ends.get(new Link(from, to));
         Map.Entry<Long, Double> burst = bursts == null ? null : bursts.floorEntry(readyMillis);
-        return burst == null ? readyMillis : Math.max(readyMillis, burst.getValue().longValue());
+        return burst == null
+                ? readyMillis
+                : Math.max(readyMillis, burst.getValue().longValue());
     }
 }

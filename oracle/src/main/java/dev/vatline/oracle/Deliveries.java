@@ -45,7 +45,7 @@ final class Deliveries {
                     delivered.object(),
                     sent.target()));
         }
-        if (!facts.match(at, sent.arguments(), delivered.arguments())) {
+        if (!facts.hasItsArguments(at)) {
             violations.accept(Violation.of(Rule.RIGHT_RESULT, "{0} arrived with other arguments", sent.message()));
         }
         for (Ref promise : chain.promises()) {

@@ -71,8 +71,8 @@ public sealed interface Event {
     record MayBePaced() implements Event {}
 
     /**
-     * Connections may be cut in this run. Then any reference may arrive broken, with a cause that contains this text, and
-     * a send may be refused if it depends on a vat that was {@link Cut}.
+     * Connections may be cut in this run. Then a send may be refused if it depends on a vat that was {@link Cut}, with a
+     * cause that contains this text, and {@linkplain CutReach its target} may be passed on broken.
      */
     record MayBeCut(String cause) implements Event {}
 
@@ -88,6 +88,9 @@ public sealed interface Event {
      * @param causes texts of which the cause of such a failure contains one
      */
     record MayBeLost(Set<String> vats, long fromMillis, List<String> causes) implements Event {}
+
+    /** A vat of {@link MayBeLost} had left those kernels for good by this true time. What it makes or gets later is a survivor's. */
+    record Escaped(String vat, long millis) implements Event {}
 
     /** An operator may have broken this promise after kernels were lost. It is then as if it had depended on them. */
     record MayBeBroken(Ref promise) implements Event {}

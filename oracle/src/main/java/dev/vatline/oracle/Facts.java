@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +46,13 @@ final class Facts {
     final Set<String> endedVats = new HashSet<>();
     final Map<Ref, String> makers = new HashMap<>();
     final Map<Ref, Ref> promisesByResolver = new HashMap<>();
+    final Map<String, Long> escapes = new HashMap<>();
     final Set<Ref> brokenPromises = new HashSet<>();
 
     boolean mayBePaced;
     private final List<String> cutCauses = new ArrayList<>();
     private final Set<String> cutVats = new HashSet<>();
+    private final CutReach cuts;
     private final @Nullable LossReach loss;
 
     Facts(List<Step> history, Consumer<Violation> violations) {
@@ -80,6 +83,7 @@ final class Facts {
                     case Event.MayBePaced _ -> mayBePaced = true;
                     case Event.MayBeCut(String cause) -> cutCauses.add(cause);
                     case Event.MayBeBroken(Ref promise) -> brokenPromises.add(promise);
+                    case Event.Escaped(String vat, long millis) -> escapes.put(vat, millis);
                     case Event.Cut(String vat) -> cutVats.add(vat);
                     case Event.MayBeLost kernels -> lost = kernels;
                     default -> {}
@@ -93,6 +97,7 @@ final class Facts {
             }
         }
         pickWinners(resolves);
+        cuts = new CutReach(this);
         loss = lost == null ? null : new LossReach(this, lost, resolves);
     }
 
@@ -161,31 +166,33 @@ final class Facts {
                                 && cutVats.contains(stepOf(resolution.at).vat()));
     }
 
-    /** Whether a cut or a loss may have broken a reference, as it was held in an event. */
-    private boolean mayBreak(At<?> at, Ref ref) {
-        return mayBeCut() || mayBeLost(at, ref);
-    }
-
     /** Whether a holder was told of a failure that a cut or a loss accounts for. */
     boolean isBreak(At<Event.Told> at) {
         return at.event.result() instanceof Result.Failure failure
-                && (cutCauses.stream().anyMatch(failure.cause()::contains)
+                && ((cutCauses.stream().anyMatch(failure.cause()::contains) && cuts.fails(at.event.promise()))
                         || (loss != null && loss.explains(at.step, at.event.promise(), failure)));
     }
 
-    /** Whether references arrived as they were sent. One that a cut or a loss has broken arrives as a promise. */
-    boolean match(At<?> arrival, List<Ref> sent, List<Ref> arrived) {
+    /** Whether a call arrived with the references that it was sent with. */
+    boolean hasItsArguments(At<Event.Delivered> at) {
+        At<Event.Sent> sent = sent(at.event.message());
+        return match(at, sent.event.arguments(), at.event.arguments(), ref -> cuts.breaksArgument(sent, ref));
+    }
+
+    /** A reference that a cut or a loss has broken arrives as a promise. */
+    private boolean match(At<?> arrival, List<Ref> sent, List<Ref> arrived, Predicate<Ref> isCut) {
         return sent.size() == arrived.size()
                 && IntStream.range(0, sent.size())
                         .allMatch(i -> sent.get(i).equals(arrived.get(i))
-                                || (arrived.get(i).isPromise() && mayBreak(arrival, sent.get(i))));
+                                || (arrived.get(i).isPromise()
+                                        && (isCut.test(sent.get(i)) || mayBeLost(arrival, sent.get(i)))));
     }
 
     /** Whether a holder was told what its promise leads to. */
     boolean isRight(At<Event.Told> at) {
         Result end = follow(at.event.promise()).end();
         return (end instanceof Result.Data sent && at.event.result() instanceof Result.Data told)
-                ? sent.text().equals(told.text()) && match(at, sent.refs(), told.refs())
+                ? sent.text().equals(told.text()) && match(at, sent.refs(), told.refs(), cuts::breaks)
                 : at.event.result().equals(end);
     }
 

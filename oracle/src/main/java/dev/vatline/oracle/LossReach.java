@@ -17,6 +17,8 @@ import java.util.Set;
  * <p>An object or a promise is affected for everybody if a lost vat made it, if its resolver may have reached one, or if it waits for something
  * affected. Any other reference is affected only for a vat that has been sent it by way of a lost vat or of an affected
  * promise, since its calls may then have to follow lost ones.
+ *
+ * <p>A vat that has {@linkplain Event.Escaped moved away} counts as lost only for what it made, decided or held until then.
  */
 final class LossReach {
     private static final long NEVER = Long.MAX_VALUE;
@@ -43,13 +45,21 @@ final class LossReach {
         facts.resolutions.forEach(this::add);
         rivals.forEach(
                 at -> add(at.event().promise(), new Facts.Resolution(at.event().result(), at)));
-        facts.makers.forEach((ref, maker) -> affectForAll(ref, loss.vats().contains(maker)));
+        Map<Ref, Long> madeMillis = new HashMap<>();
+        for (int step = 0; step < spans.size(); step++) {
+            for (Event event : facts.history.get(step).events()) {
+                if (event instanceof Event.Created(Ref ref)) {
+                    madeMillis.put(ref, spans.get(step).earliest);
+                    affectForAll(ref, isExposed(vatOf(step), spans.get(step).earliest));
+                }
+            }
+        }
         facts.brokenPromises.forEach(promise -> affectForAll(promise, true));
         while (hasGrown) {
             hasGrown = false;
             resolutions.forEach((promise, all) -> all.forEach(resolution -> resolve(promise, resolution)));
             facts.sends.values().forEach(this::send);
-            facts.makers.forEach((ref, maker) -> hold(maker, ref, ALWAYS));
+            facts.makers.forEach((ref, maker) -> hold(maker, ref, madeMillis.getOrDefault(ref, ALWAYS)));
         }
     }
 
@@ -79,7 +89,7 @@ final class LossReach {
         int step = resolution.at().step();
         affectForAll(
                 promise,
-                loss.vats().contains(vatOf(step))
+                isExposed(vatOf(step), spans.get(step).earliest)
                         || (resolution.result() instanceof Result.Reference(Ref next) && affects(step, next)));
         if (affectedForAll.contains(promise)) {
             loseResolversIn(promise);
@@ -94,10 +104,12 @@ final class LossReach {
         if (affects(at.step(), sent.target())) {
             sent.arguments().forEach(this::loseResolversIn);
         }
+        // The way to an object that has moved may still lead through the kernel that it left.
+        boolean mayBeRelayed = affectedForAll.contains(object);
         if (receiver != null) {
             for (Ref argument : sent.arguments()) {
                 pass(at.step(), receiver, argument, ALWAYS);
-                hold(receiver, argument, spans.get(at.step()).earliest);
+                hold(receiver, argument, mayBeRelayed ? ALWAYS : spans.get(at.step()).earliest);
                 if (sent.target().isPromise() && affects(at.step(), sent.target())) {
                     carry(receiver, argument, spans.get(at.step()).earliest);
                 }
@@ -105,7 +117,7 @@ final class LossReach {
         }
         if (sent.result() != null) {
             boolean hasArrived = sent.target().isObject() && facts.deliveries.containsKey(sent.message());
-            affectForAll(sent.result(), !hasArrived && affects(at.step(), sent.target()));
+            affectForAll(sent.result(), mayBeRelayed || (!hasArrived && affects(at.step(), sent.target())));
             hold(vatOf(at.step()), sent.result(), spans.get(at.step()).earliest);
         }
     }
@@ -122,8 +134,9 @@ final class LossReach {
 
     /** A vat that holds a promise is given its value, whether or not it looks. */
     private void hold(String vat, Ref ref, long sinceMillis) {
-        if (loss.vats().contains(vat)) {
+        if (isExposed(vat, sinceMillis)) {
             loseResolversIn(ref);
+            reachedFrom(ref).forEach(each -> affect(vat, each, ALWAYS));
         }
         for (Ref promise : reachedFrom(ref)) {
             for (Facts.Resolution resolution : resolutions.getOrDefault(promise, List.of())) {
@@ -168,9 +181,14 @@ final class LossReach {
     }
 
     private long from(String vat, Ref ref) {
-        return loss.vats().contains(vat) || affectedForAll.contains(ref) || isNeverResolved(ref)
+        return isExposed(vat, NEVER) || affectedForAll.contains(ref) || isNeverResolved(ref)
                 ? ALWAYS
                 : affectedFrom.getOrDefault(new Holding(vat, ref), NEVER);
+    }
+
+    /** Whether the vat may have been in a lost kernel at this time, or later. */
+    private boolean isExposed(String vat, long millis) {
+        return loss.vats().contains(vat) && millis <= facts.escapes.getOrDefault(vat, NEVER);
     }
 
     /** A history does not show where such a promise's resolver went. */

@@ -25,6 +25,7 @@ public final class Oracle {
         Deliveries.check(facts, violations::add);
         Order.check(facts, Causality.sort(facts, violations::add), violations::add);
         Results.check(facts, violations::add);
+        Finality.check(facts, violations::add);
         Survivors.check(facts, violations::add);
         Waits.check(facts, violations::add);
         ParkedObjects.check(facts, violations::add);

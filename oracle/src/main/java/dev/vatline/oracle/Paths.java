@@ -33,7 +33,9 @@ final class Paths {
     }
 
     Stop hop(Stop from, int machine) {
-        return from.machine == machine ? from : new Stop(machine, bursts.departureMillis(from.machine, machine, from.millis) + delayMillis);
+        return from.machine == machine
+                ? from
+                : new Stop(machine, bursts.departureMillis(from.machine, machine, from.millis) + delayMillis);
     }
 
     /** Starts where it was sent, and ends at its object. The message must lead to one. */

@@ -58,7 +58,9 @@ final class Results {
             return EnumSet.of(Certainty.THREW, Certainty.UNKNOWN);
         }
         if (object != null && facts.throwers.containsKey(call.message())) {
-            return ended || facts.mayBeCut() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
+            return ended || facts.mayBeCut(facts.sent(call.message()))
+                    ? EnumSet.allOf(Certainty.class)
+                    : EnumSet.of(Certainty.THREW);
         }
         return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
     }

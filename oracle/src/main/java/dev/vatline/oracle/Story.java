@@ -84,6 +84,7 @@ public final class Story {
                 "had repaired the losses from " + span.fromMillis() + " to " + span.untilMillis();
             case Event.MayBeLost loss -> "abandoned the kernels of " + loss.vats() + " from " + loss.fromMillis();
             case Event.MayBeBroken(Ref promise) -> "may have broken " + promise;
+            case Event.Escaped(String vat, long millis) -> "has moved " + vat + " out of the lost kernels by " + millis;
             case Event.Cut(String vat) -> "cuts a connection of " + vat;
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.ParkedAlone(String id) -> "has " + id + " parked alone";

@@ -160,6 +160,39 @@ class LossReachTest {
                 .isEmpty();
     }
 
+    @Test
+    void aVatThatHasSeenAnOutcomeNeverSeesAnother() {
+        Result done = new Result.Data("done");
+        Step call = at("bob", 10, called("m1", FAR, P));
+        Step answer = at("lost", 20, got("m1", FAR), new Event.Returned("m1", done));
+        Event look = new Event.Told(P, done);
+
+        assertThat(broken(call, answer, at("carol", 30, look), abandoned(200))).isEmpty();
+        assertThat(broken(call, answer, at("bob", 30, look), abandoned(200))).containsExactly(Rule.RIGHT_RESULT);
+        assertThat(broken(call, answer, abandoned(200), at("bob", 300, look))).containsExactly(Rule.RIGHT_RESULT);
+
+        Step gift = at("carol", 40, sent("gift", BOB, P));
+        Step again = at("bob", 50, got("gift", BOB, P));
+        Event keep = new Event.Holds(BOB, List.of(P));
+        assertThat(broken(call, answer, at("bob", 30, look), gift, again, abandoned(200)))
+                .isEmpty();
+        assertThat(broken(call, answer, at("bob", 30, look, keep), gift, again, abandoned(200)))
+                .containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    @Test
+    void aVatThatMovedAwayIsExcusedOnlyForWhatItHeldUntilThen() {
+        Step escape = turn("operator", new Event.Escaped("lost", 50));
+        Event ask = called("ask", BOB, P);
+        Result account = new Result.Reference(ACCOUNT);
+        Step answer = at("bob", 65, got("ask", BOB), new Event.Returned("ask", account));
+        Step use = at("lost", 70, new Event.Told(P, account), sent("m1", ACCOUNT));
+
+        assertThat(broken(at("lost", 60, ask), answer, use)).isEmpty();
+        assertThat(broken(escape, at("lost", 40, ask), answer, use)).isEmpty();
+        assertThat(broken(escape, at("lost", 60, ask), answer, use)).containsExactly(Rule.EXACTLY_ONCE);
+    }
+
     private static Step abandoned(long millis) {
         return at("bob", millis, new Event.Told(P, new Result.Failure(Certainty.UNKNOWN, "it was abandoned")));
     }

@@ -186,6 +186,30 @@ class OracleTest {
     }
 
     @Test
+    void aReferenceArrivesBrokenOnlyAfterItsSenderWasRefusedASendOnIt() {
+        Step cut = turn("operator", new Event.MayBeCut("was cut"), new Event.Cut("ann"));
+        Event refused = sent("m1", ACCOUNT);
+        Event gift = sent("gift", Histories.BOB, ACCOUNT);
+        Step arrival = turn("bob", got("gift", Histories.BOB, P));
+
+        assertThat(broken(cut, turn("ann", refused, gift), arrival)).isEmpty();
+        assertThat(broken(cut, turn("ann", gift), arrival)).containsExactly(Rule.RIGHT_RESULT);
+        assertThat(broken(cut, turn("ann", gift), turn("ann", refused), arrival))
+                .containsExactly(Rule.RIGHT_RESULT);
+        assertThat(broken(cut, turn("ann", refused), turn("cy", gift), arrival)).containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    @Test
+    void aCutDoesNotBreakTheResultOfACallThatRan() {
+        Step cut = turn("operator", new Event.MayBeCut("was cut"), new Event.Cut("ann"));
+        Step call = turn("ann", called("m1", ACCOUNT, P));
+        Step answer = turn("bank", got("m1", ACCOUNT), new Event.Returned("m1", new Result.Data("done")));
+
+        assertThat(broken(cut, call, answer, failed(P, Certainty.UNKNOWN, "it was cut")))
+                .containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    @Test
     void aCutExcusesNothingInARunWhoseCapsAllowNone() {
         Step cut = turn("operator", new Event.Cut("ann"));
 

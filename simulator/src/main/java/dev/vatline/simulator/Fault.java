@@ -18,7 +18,7 @@ public enum Fault {
     CLOCK_JUMP,
     /**
      * One node's wall clock, always the same one's, is wrong by seconds or by years. Often a node is killed at that
-     * moment, so that the clock is wrong through an election or a start. A cluster's only node is spared, since it has
+     * moment, so that the clock is wrong through an election or a start. A cluster's only node may believe it, since it has
      * no other clock to go by.
      */
     WRONG_CLOCK,

@@ -60,6 +60,7 @@ public final class FaultSchedule {
     private @Nullable Twin twin;
     private int twins;
     private boolean isDamagePending;
+    private boolean hasMisledOnlyNode;
     private boolean isStopped;
 
     FaultSchedule(World world, Set<Fault> kinds, boolean isReplicated, Duration meanGap) {
@@ -84,6 +85,11 @@ public final class FaultSchedule {
 
     public int count(Fault kind) {
         return counts.getOrDefault(kind, 0);
+    }
+
+    /** Whether {@link Fault#WRONG_CLOCK} has struck a cluster of one node, whose time may then be wrong for good. */
+    public boolean hasMisledOnlyNode() {
+        return hasMisledOnlyNode;
     }
 
     /**
@@ -249,9 +255,7 @@ public final class FaultSchedule {
     }
 
     private void missetClock(SimulatedNode node) {
-        if (world.map().members().size() == 1) {
-            return;
-        }
+        hasMisledOnlyNode |= world.map().members().size() == 1;
         SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
         misclocked = culprit;
         Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);

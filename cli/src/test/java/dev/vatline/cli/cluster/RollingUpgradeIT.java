@@ -3,9 +3,6 @@ package dev.vatline.cli.cluster;
 import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.node.charter.Charter;
-import java.util.Comparator;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -16,10 +13,13 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.StoppedReplica;
 import dev.vatline.log.store.OfflineRows;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -38,7 +38,8 @@ class RollingUpgradeIT {
     void aClientGoesOnWhileNodesAreUpgradedAndGoBack() throws Exception {
         Launcher old = Launcher.packaged(folder);
         Launcher next = buildNext(old);
-        LocalCluster cluster = LocalCluster.prepare(ClusterPlan.of(2).regions(1).replicas(1), folder.resolve("cluster"));
+        LocalCluster cluster =
+                LocalCluster.prepare(ClusterPlan.of(2).regions(1).replicas(1), folder.resolve("cluster"));
         try {
             cluster.startAll(_ -> {});
             upgrade(cluster, old, next);
@@ -122,7 +123,8 @@ class RollingUpgradeIT {
     /** The balancer may have taken a kernel off a slow node. */
     private static ClusterMap latestMap(LocalCluster cluster) {
         return cluster.nodes().stream()
-                .map(node -> Charter.decode(DataFolder.load(node.dataFolder(), Charter.FILE)).map())
+                .map(node -> Charter.decode(DataFolder.load(node.dataFolder(), Charter.FILE))
+                        .map())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
     }

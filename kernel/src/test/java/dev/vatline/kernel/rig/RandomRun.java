@@ -1,6 +1,5 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.oracle.Bursts;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
@@ -9,6 +8,7 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.oracle.Bursts;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
 import dev.vatline.oracle.Punctuality;
@@ -45,12 +45,7 @@ public final class RandomRun {
         this.plan = plan;
         Settings settings = Settings.DEFAULT;
         settings = new Settings(
-                        cachedRows,
-                        settings.lazyMillis(),
-                        settings.resendMillis(),
-                        HOUR_MILLIS,
-                        2 * HOUR_MILLIS,
-                        HOUR_MILLIS);
+                cachedRows, settings.lazyMillis(), settings.resendMillis(), HOUR_MILLIS, 2 * HOUR_MILLIS, HOUR_MILLIS);
         if (plan.weather().contains(Weather.CUTS)) {
             settings = settings.with(new Caps(500, 1500, plan.seed() % 2 == 0 ? 1500 : Long.MAX_VALUE, 20_000, 1000));
             journal.add("operator", 0, List.of(new Event.MayBePaced(), new Event.MayBeCut("was cut")));

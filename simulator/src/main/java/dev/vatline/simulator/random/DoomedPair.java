@@ -1,6 +1,9 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -10,14 +13,32 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** The nodes of one rank in the west and the south, which have two of the three replicas of some spread kernels. */
-record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss {
+final class DoomedPair implements Loss {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    /** A replica that is silent for this long loses its vote. */
+    private static final Duration SILENCE = Duration.ofSeconds(3);
+
+    private final World world;
+    private final int rank;
+    private final SplittableRandom dice;
+    private final Set<String> rebooted = new HashSet<>();
+    private boolean mayHaveCostVotes;
+
+    DoomedPair(World world, int rank, SplittableRandom dice) {
+        this.world = world;
+        this.rank = rank;
+        this.dice = dice;
+    }
 
     @Override
     public String name() {
@@ -33,6 +54,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
         world.runUntil(sender::isDone, PATIENCE);
         Host leader = sender.getNow(hosts(this::isDoomed).getFirst());
+        long cutNanos = world.nowNanos();
         List<Cut> cuts = new ArrayList<>();
         if (dice.nextInt(4) > 0) {
             cuts.add(world.network()
@@ -58,6 +80,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
             // The replica that survives forgets the fates that it knew.
             reboot(world.node("east-" + rank));
         }
+        mayHaveCostVotes = world.nowNanos() - cutNanos >= SILENCE.toNanos();
         world.heal();
         isolate();
     }
@@ -70,6 +93,31 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
     @Override
     public Amendment.Abandon abandonment(Health health) {
         return new Amendment.Abandon(health.kernelsLostWith(node -> isDoomed(node.name())), "");
+    }
+
+    /**
+     * The groups that wait for one of the pair as the manual says they do after a second failure: a replica restarted within
+     * seconds of a cut, or one had lost its vote to a cut when the pair was lost. A new replica only waits along with those.
+     */
+    Set<Integer> groupsThatMustWait(AdminReply.Reports reports) {
+        Set<Integer> explained = new TreeSet<>();
+        Set<Integer> unexplained = new HashSet<>();
+        for (NodeReport node : reports.nodes()) {
+            boolean isRebooted =
+                    rebooted.contains(reports.map().node(node.node()).name());
+            for (ReplicaReport replica : node.replicas()) {
+                String problem = replica.problem();
+                if (replica.awaited().stream()
+                                .anyMatch(id -> isDoomed(reports.map().node(id).name()))
+                        && !problem.startsWith("it has no data")) {
+                    boolean isExplained = (isRebooted && problem.startsWith("it has restarted"))
+                            || (mayHaveCostVotes && problem.startsWith("an election needs"));
+                    (isExplained ? explained : unexplained).add(replica.group());
+                }
+            }
+        }
+        explained.removeAll(unexplained);
+        return explained;
     }
 
     private CompletableFuture<Host> nextToSendEarly(Predicate<Host> counts) {
@@ -90,7 +138,8 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         world.run(Duration.ofMillis(dice.nextInt(1, millis)));
     }
 
-    private static void reboot(SimulatedNode node) {
+    private void reboot(SimulatedNode node) {
+        rebooted.add(node.name());
         if (node.isUp()) {
             node.losePower();
             node.restart();
@@ -105,7 +154,7 @@ record DoomedPair(World world, int rank, SplittableRandom dice) implements Loss 
         return isDoomed(host.name());
     }
 
-    boolean isDoomed(String node) {
+    private boolean isDoomed(String node) {
         return node.equals("west-" + rank) || node.equals("south-" + rank);
     }
 

@@ -6,7 +6,6 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Zones;
@@ -25,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -99,15 +98,22 @@ final class LostNodes {
         return repairedSpans;
     }
 
-    /** What the oracle must know, given every kernel that each vat may have been on. */
-    Event describe(Map<String, Set<Integer>> kernelsByVat) {
-        Set<String> vats = new TreeSet<>();
-        kernelsByVat.forEach((vat, kernels) -> {
-            if (kernels.stream().anyMatch(world.map()::isAbandoned)) {
-                vats.add(vat);
+    /** What the oracle must know, given each vat's {@linkplain VatMover#stays stays}. */
+    List<Event> describe(Map<String, Map<Integer, Long>> stays) {
+        Map<String, Long> leftMillis = new TreeMap<>();
+        stays.forEach((vat, kernels) -> kernels.forEach((kernel, millis) -> {
+            if (kernel >= 0 && world.map().isAbandoned(kernel)) {
+                leftMillis.merge(vat, millis, Math::max);
+            }
+        }));
+        List<Event> events = new ArrayList<>();
+        events.add(new Event.MayBeLost(leftMillis.keySet(), firstAskedMillis, CAUSES));
+        leftMillis.forEach((vat, millis) -> {
+            if (millis < Long.MAX_VALUE) {
+                events.add(new Event.Escaped(vat, millis));
             }
         });
-        return new Event.MayBeLost(vats, firstAskedMillis, CAUSES);
+        return events;
     }
 
     /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
@@ -222,10 +228,7 @@ final class LostNodes {
         }
     }
 
-    /**
-     * A {@link DoomedPair} restarts other nodes as it is lost. A kernel, or the map, that has come to have one replica on
-     * the pair and one on such a node then waits for an operator, as after any restart within seconds of a loss.
-     */
+    /** A surviving group is overridden only if the {@link DoomedPair} explains its wait. Any other wait fails the run. */
     private void overrideLongWaits(Loss loss, int attempt) {
         if (attempt != MOST_ATTEMPTS / 2 || !(loss instanceof DoomedPair pair)) {
             return;
@@ -233,15 +236,11 @@ final class LostNodes {
         AdminClient operator = world.operator(SURVIVOR);
         if (world.await(operator.ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
             List<Integer> doomed = pair.abandonment(new Health(reports)).kernels();
-            reports.nodes().stream()
-                    .flatMap(node -> node.replicas().stream())
-                    .filter(replica -> replica.awaited().stream()
-                            .anyMatch(
-                                    node -> pair.isDoomed(world.map().node(node).name())))
-                    .map(ReplicaReport::group)
-                    .filter(group -> !doomed.contains(group))
-                    .distinct()
-                    .forEach(group -> world.await(operator.ask(new AdminRequest.OverrideGate(group))));
+            for (int group : pair.groupsThatMustWait(reports)) {
+                if (!doomed.contains(group)) {
+                    world.await(operator.ask(new AdminRequest.OverrideGate(group)));
+                }
+            }
         }
     }
 
@@ -274,7 +273,12 @@ final class LostNodes {
 
     private void pause(int attempt, String problem) {
         if (attempt == MOST_ATTEMPTS) {
-            throw world.failure(problem);
+            throw world.failure(problem + ". These wait: "
+                    + world.nodes().stream()
+                            .flatMap(node -> node.replicas().stream()
+                                    .filter(replica -> !replica.awaited().isEmpty())
+                                    .map(replica -> replica.group() + " on " + node + ": " + replica.problem()))
+                            .toList());
         }
         world.run(Duration.ofMillis(500));
     }

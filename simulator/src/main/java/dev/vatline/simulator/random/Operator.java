@@ -31,7 +31,6 @@ import dev.vatline.simulator.network.Host;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +57,9 @@ final class Operator {
     private static final Duration CALMING = Duration.ofSeconds(30);
     private static final Duration RESTARTING = Duration.ofSeconds(30);
 
+    /** Where sessions and the {@link Outsider#REGISTRAR} outlive every loss. */
+    final int safeKernel;
+
     private final World world;
     private final Setting setting;
     private final SplittableRandom dice;
@@ -72,6 +74,10 @@ final class Operator {
         this.world = world;
         this.setting = setting;
         dice = new SplittableRandom(setting.seed() * 37);
+        safeKernel = RetiringOperator.shelter(world.map(), setting);
+        if (drainsOnlyNode()) {
+            world.startNode("heir", "east");
+        }
     }
 
     /** Comes before the programs start. */
@@ -106,16 +112,16 @@ final class Operator {
     }
 
     /** Comes as the faults start. */
-    void start() {
+    void start(Map<String, Integer> homes) {
         if (mover != null) {
-            mover.start(setting.vats());
+            mover.start(setting.vats(), homes);
         }
         if (landlord != null) {
             landlord.start();
         }
-        if (has(Chore.MOVE_VATS) && setting.seed() % 2 == 1) {
-            retiring = new RetiringOperator(world, admin(), setting.seed());
-            retiring.start(setting.temperament().spanMillis(), has(Chore.ABANDON), setting.losesPairs());
+        if (setting.retiresKernels()) {
+            retiring = new RetiringOperator(world, admin());
+            retiring.start(setting, safeKernel);
         }
         SimulatedNode dead = returning;
         if (dead != null) {
@@ -147,9 +153,9 @@ final class Operator {
 
     /**
      * Comes once lost regions have been abandoned. Fills in each vat's kernel, which is an abandoned one if no survivor
-     * has it, and every kernel that it may have moved to.
+     * has it, and its {@linkplain VatMover#stays stays}.
      */
-    void finishMoves(Map<String, Integer> homes, Map<String, Set<Integer>> kernelsByVat) {
+    void finishMoves(Map<String, Integer> homes, Map<String, Map<Integer, Long>> stays) {
         if (landlord != null) {
             landlord.stop();
         }
@@ -157,9 +163,7 @@ final class Operator {
             return;
         }
         mover.finish();
-        mover.destinations()
-                .forEach((vat, kernels) ->
-                        kernelsByVat.computeIfAbsent(vat, _ -> new HashSet<>()).addAll(kernels));
+        stays.putAll(mover.stays());
         if (retiring != null) {
             retiring.finishAfterLoss();
         }
@@ -218,19 +222,30 @@ final class Operator {
         if (outlives()) {
             restartBesideADeadNode();
             awaitHealth();
+            restartJustAfterADeath();
+            awaitHealth();
         }
     }
 
-    /** Keeps a client's session out of the kernels that may be lost. */
+    /** Keeps a client's session out of the kernels that may be lost, and gives it an address that will last. */
     ClientOptions shelter(ClientOptions options) {
-        return setting.losesPairs() ? options.onKernel(0) : options;
+        if (drainsOnlyNode()) {
+            return withEveryAddress(options);
+        }
+        return setting.losesPairs() ? options.onKernel(safeKernel) : options;
     }
 
     /** A client that starts with no address but that of a drained or dead node could never find the cluster. */
     ClientOptions configure(ClientOptions options) {
-        if (!has(Chore.DRAIN) && !has(Chore.MOVE) && !outlives()) {
-            return shelter(options);
-        }
+        return has(Chore.DRAIN) || has(Chore.MOVE) || outlives() ? withEveryAddress(options) : shelter(options);
+    }
+
+    /** A client that is cut off meanwhile never hears of the heir, so it must be given that address. */
+    private boolean drainsOnlyNode() {
+        return has(Chore.DRAIN) && setting.regions() * setting.nodesPerRegion() == 1;
+    }
+
+    private ClientOptions withEveryAddress(ClientOptions options) {
         List<Address> all = Stream.concat(options.addresses().stream(), addresses())
                 .distinct()
                 .toList();
@@ -262,9 +277,7 @@ final class Operator {
     }
 
     private void restartBesideADeadNode() {
-        List<SimulatedNode> living = new ArrayList<>(world.nodes().stream()
-                .filter(node -> !node.replicas().isEmpty())
-                .toList());
+        List<SimulatedNode> living = nodesWithReplicas();
         SimulatedNode dead = living.remove(dice.nextInt(living.size()));
         // Elections back off after faults, which would put off the first step.
         world.run(CALMING);
@@ -277,18 +290,48 @@ final class Operator {
         }
         for (int restart = 0; restart < STOPS; restart++) {
             world.run(Duration.ofMillis(dice.nextInt(700)));
-            SimulatedNode node = living.get(dice.nextInt(living.size()));
-            switch (dice.nextInt(3)) {
-                case 0 -> node.stop();
-                case 1 -> node.crash();
-                default -> node.losePower();
-            }
-            world.runUntil(() -> !node.isUp());
-            world.run(Duration.ofMillis(dice.nextInt(2000)));
-            node.restart();
+            restart(living.get(dice.nextInt(living.size())));
             awaitEveryGroup(dead);
         }
         dead.restart();
+    }
+
+    /** Only a group that is on both nodes may then wait, and an override must end that wait and lose nothing. */
+    private void restartJustAfterADeath() {
+        List<SimulatedNode> living = nodesWithReplicas();
+        SimulatedNode dead = living.remove(dice.nextInt(living.size()));
+        SimulatedNode second = living.get(dice.nextInt(living.size()));
+        world.run(CALMING);
+        List<Integer> bereaved =
+                dead.replicas().stream().map(ReplicaReport::group).toList();
+        dead.losePower();
+        world.run(Duration.ofMillis(dice.nextLong(DEAD_FOR.toMillis())));
+        restart(second);
+        world.run(DEAD_FOR);
+        for (ReplicaReport replica : second.replicas()) {
+            if (!replica.awaited().isEmpty() && bereaved.contains(replica.group())) {
+                world.await(admin().ask(new AdminRequest.OverrideGate(replica.group())));
+            }
+        }
+        awaitEveryGroup(dead);
+        dead.restart();
+    }
+
+    private List<SimulatedNode> nodesWithReplicas() {
+        return new ArrayList<>(world.nodes().stream()
+                .filter(node -> !node.replicas().isEmpty())
+                .toList());
+    }
+
+    private void restart(SimulatedNode node) {
+        switch (dice.nextInt(3)) {
+            case 0 -> node.stop();
+            case 1 -> node.crash();
+            default -> node.losePower();
+        }
+        world.runUntil(() -> !node.isUp());
+        world.run(Duration.ofMillis(dice.nextInt(2000)));
+        node.restart();
     }
 
     private void awaitEveryGroup(SimulatedNode dead) {
@@ -338,8 +381,9 @@ final class Operator {
     /** The new node is in the zone of the other, so that it can take its place. */
     private CompletableFuture<?> add(String name, SimulatedNode beside) {
         String region = beside.host().region();
-        world.startNode(name, region);
-
+        if (world.nodes().stream().noneMatch(node -> node.name().equals(name))) {
+            world.startNode(name, region);
+        }
         return zoned.thenCompose(_ -> {
             String zone = zoneOfFounder(world.nodes().indexOf(beside));
             return amend(new Amendment.Add(name, region, zone, Host.addressOf(name)));
@@ -396,7 +440,10 @@ final class Operator {
     }
 
     private Client connect(String name) {
-        return world.clientProcess(name, anyFounder().host().region(), options -> options.withToken(SECRET))
+        return world.clientProcess(
+                        name,
+                        anyFounder().host().region(),
+                        options -> (drainsOnlyNode() ? withEveryAddress(options) : options).withToken(SECRET))
                 .client();
     }
 

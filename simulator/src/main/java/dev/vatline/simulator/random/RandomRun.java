@@ -30,7 +30,6 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +38,9 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
@@ -55,6 +56,7 @@ public final class RandomRun {
 
     private final Setting setting;
     private final Recorder recorder;
+    private final PunctualWitness witness = new PunctualWitness();
     private final List<Outsider> outsiders = new ArrayList<>();
     private final Map<String, Integer> homes = new HashMap<>(Map.of("director", -1));
     private List<Step> history = List.of();
@@ -63,6 +65,7 @@ public final class RandomRun {
     private @Nullable LostNodes loss;
     private final Set<String> survivors = new TreeSet<>();
     private boolean areFaultsOn;
+    private BooleanSupplier isTimeLost = () -> false;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -102,12 +105,13 @@ public final class RandomRun {
         long spanMillis = setting.temperament().spanMillis();
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), setting.faultGap(dice));
+        isTimeLost = schedule::hasMisledOnlyNode;
         schedule.aimAtConsensus();
         if (setting.hasTwins()) {
             schedule.startTwins();
         }
         areFaultsOn = true;
-        operator.start();
+        operator.start(homes);
         if (setting.hasBugs()) {
             recorder.bugs.setActive(true);
             recorder.bugs.attend(world);
@@ -179,10 +183,11 @@ public final class RandomRun {
         loss = new LostNodes(world, setting, recorder);
         loss.play();
         survivors.add(Outsider.REGISTRAR);
-        Map<String, Set<Integer>> kernelsByVat = new HashMap<>();
-        homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
-        operator.finishMoves(homes, kernelsByVat);
-        recorder.add(new Step("operator", 0, loss.describe(kernelsByVat)));
+        Map<String, Map<Integer, Long>> stays = new HashMap<>();
+        operator.finishMoves(homes, stays);
+        homes.forEach((vat, kernel) ->
+                stays.computeIfAbsent(vat, _ -> new HashMap<>()).put(kernel, Long.MAX_VALUE));
+        recorder.add(new Step("operator", 0, loss.describe(stays)));
         loss.repairedSpans().forEach(span -> recorder.add(new Step("operator", 0, span)));
         homes.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
@@ -201,14 +206,14 @@ public final class RandomRun {
                         : 0);
         AtomicReference<@Nullable World> started = new AtomicReference<>();
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
-                .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
+                .map(world -> new Event.Timed(
+                        world.now().toEpochMilli(), isTimeLost.getAsBoolean() ? Long.MAX_VALUE : slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
                     if (setting.isTimed()) {
-                        // A confirmation of the time then takes no time, like a commit.
-                        kernel = told(kernel, "timeWitness", TimeWitness.NONE);
+                        kernel = told(kernel, "timeWitness", real -> witness.around((TimeWitness) real));
                     } else if (setting.hasPacketGaps()) {
-                        kernel = told(kernel, "packetGapMillis", id % 3 * 15);
+                        kernel = told(kernel, "packetGapMillis", _ -> id % 3 * 15);
                     }
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })
@@ -217,14 +222,15 @@ public final class RandomRun {
         return world;
     }
 
-    /** Gives a kernel a fixed answer to one of its questions about {@link Pressure}. */
-    private static Kernel told(Kernel kernel, String question, Object answer) {
+    /** Gives a kernel another answer to one of its questions about {@link Pressure}. */
+    private static Kernel told(Kernel kernel, String question, UnaryOperator<Object> answer) {
         return Interposed.around(Kernel.class, kernel, "heed", heeded -> new Object[] {
             Proxy.newProxyInstance(
                     Pressure.class.getClassLoader(),
                     new Class<?>[] {Pressure.class},
-                    (_, method, arguments) ->
-                            method.getName().equals(question) ? answer : method.invoke(heeded[0], arguments))
+                    (_, method, arguments) -> method.getName().equals(question)
+                            ? answer.apply(method.invoke(heeded[0], arguments))
+                            : method.invoke(heeded[0], arguments))
         });
     }
 
@@ -301,7 +307,7 @@ public final class RandomRun {
             client.await(client.create(
                     Outsider.REGISTRAR,
                     Performer.class,
-                    Blueprint.of(Player.class, state).onKernel(0)));
+                    Blueprint.of(Player.class, state).onKernel(operator.safeKernel)));
         }
         operator.prepare();
         Outsider director = new Outsider(recorder, process, false, vats.getFirst());
@@ -322,6 +328,7 @@ public final class RandomRun {
                     dice.nextBoolean(),
                     setting));
         }
+        witness.programsStart(world);
         List<Event> starts = new ArrayList<>();
         for (Ref root : roots) {
             director.tell(root, Actor.start("m" + recorder.fresh(), root, roots, starts::add));

@@ -11,6 +11,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -21,39 +22,61 @@ final class RetiringOperator {
     private static final int MOST_ROUNDS = 30;
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
+    private record Request(long atMillis, int kernel, Amendment amendment) {}
+
     private final World world;
     private final AdminClient admin;
-    private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
 
-    RetiringOperator(World world, AdminClient admin, long seed) {
+    RetiringOperator(World world, AdminClient admin) {
         this.world = world;
         this.admin = admin;
-        dice = new SplittableRandom(seed * 53);
     }
 
-    /**
-     * The requests are spread over about the span.
-     *
-     * @param losesRegions whether any region but the east may be lost, so that the east's clients must stay there
-     * @param losesPairs whether any kernel but the first may be lost, so that the {@link Outsider#REGISTRAR} must stay there
-     */
-    void start(long spanMillis, boolean losesRegions, boolean losesPairs) {
-        List<Seat> staying = new ArrayList<>(world.map().liveKernels());
-        long atMillis = 0;
-        for (int count = dice.nextInt(1, MOST_KERNELS + 1); count > 0 && staying.size() > 1; count--) {
-            Seat seat = staying.remove(dice.nextInt(staying.size()));
-            String region = staying.get(dice.nextInt(staying.size())).region();
-            atMillis += dice.nextLong(spanMillis / 2 + 1);
-            if (losesPairs && seat.kernel() == 0) {
-                continue;
-            }
-            List<Integer> kernel = List.of(seat.kernel());
-            askAt(atMillis, new Amendment.Retire(kernel, losesRegions && !region.equals("east") ? "" : region));
-            if (dice.nextInt(3) == 0) {
-                askAt(atMillis + dice.nextLong(spanMillis + 1), new Amendment.Keep(kernel));
+    /** A kernel that a run neither loses nor retires. A {@link DoomedPair} spares the nodes of the first. */
+    static int shelter(ClusterMap map, Setting setting) {
+        if (!setting.losesPairs() || !setting.retiresKernels()) {
+            return 0;
+        }
+        Set<Integer> spared = Set.copyOf(map.kernel(0).holders());
+        List<Request> requests = plan(map, setting);
+        return map.liveKernels().stream()
+                .filter(seat -> spared.containsAll(seat.holders()))
+                .map(Seat::kernel)
+                .filter(kernel -> requests.stream().noneMatch(request -> request.kernel == kernel))
+                .findFirst()
+                .orElse(0);
+    }
+
+    void start(Setting setting, int shelter) {
+        for (Request request : plan(world.map(), setting)) {
+            // The plan names the shelter only if it would retire every kernel that is safe.
+            if (!setting.losesPairs() || request.kernel != shelter) {
+                askAt(request.atMillis, request.amendment);
             }
         }
+    }
+
+    /** The requests are spread over about the programs' span. Where regions are lost, the east's clients must stay there. */
+    private static List<Request> plan(ClusterMap map, Setting setting) {
+        SplittableRandom dice = new SplittableRandom(setting.seed() * 53);
+        long spanMillis = setting.temperament().spanMillis();
+        boolean losesRegions = setting.chores().contains(Chore.ABANDON);
+        List<Request> requests = new ArrayList<>();
+        List<Seat> staying = new ArrayList<>(map.liveKernels());
+        long atMillis = 0;
+        for (int count = dice.nextInt(1, MOST_KERNELS + 1); count > 0 && staying.size() > 1; count--) {
+            int kernel = staying.remove(dice.nextInt(staying.size())).kernel();
+            String region = staying.get(dice.nextInt(staying.size())).region();
+            atMillis += dice.nextLong(spanMillis / 2 + 1);
+            String into = losesRegions && !region.equals("east") ? "" : region;
+            requests.add(new Request(atMillis, kernel, new Amendment.Retire(List.of(kernel), into)));
+            if (dice.nextInt(3) == 0) {
+                long keptMillis = atMillis + dice.nextLong(spanMillis + 1);
+                requests.add(new Request(keptMillis, kernel, new Amendment.Keep(List.of(kernel))));
+            }
+        }
+        return requests;
     }
 
     private void askAt(long millis, Amendment amendment) {

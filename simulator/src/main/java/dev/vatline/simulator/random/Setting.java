@@ -123,7 +123,11 @@ public record Setting(
      * The seed's programs, slowed down, in a run that {@linkplain Chore#DISTURB_CLOCKS disturbs clocks}. No other clock is wrong.
      */
     public static Setting disturbingClocks(long seed) {
-        Setting usual = of(seed, OptionalInt.of(new SplittableRandom(seed * 67).nextInt(2, 7)));
+        return disturbingClocks(seed, new SplittableRandom(seed * 67).nextInt(2, 7));
+    }
+
+    static Setting disturbingClocks(long seed, int nodes) {
+        Setting usual = of(seed, OptionalInt.of(nodes));
         Set<Fault> faults = EnumSet.complementOf(EnumSet.of(Fault.CLOCK_JUMP, Fault.WRONG_CLOCK));
         faults.retainAll(usual.faults);
         Temperament slow = usual.temperament.withPace(2 * usual.temperament.ticks(), SLOW_PACE_MILLIS);
@@ -188,9 +192,17 @@ public record Setting(
         return new Setting(seed, regions, nodesPerRegion, replicas, vats, clients, faults, more, temperament, false);
     }
 
+    Setting withPace(int ticks, int paceMillis) {
+        return with(vats, clients, faults, temperament.withPace(ticks, paceMillis));
+    }
+
     /** Whether it loses {@linkplain DoomedPair pairs of nodes}, since its kernels would outlive a region. */
     boolean losesPairs() {
         return chores.containsAll(Set.of(Chore.ABANDON, Chore.GATHER));
+    }
+
+    boolean retiresKernels() {
+        return chores.contains(Chore.MOVE_VATS) && seed % 2 == 1;
     }
 
     /** A cut ends a client, so such a run has none but its director. */

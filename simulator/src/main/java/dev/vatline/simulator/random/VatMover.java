@@ -36,7 +36,7 @@ final class VatMover {
     private final int kernels;
     private final boolean persists;
     private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
-    private final Map<String, Set<Integer>> destinations = new HashMap<>();
+    private final Map<String, Map<Integer, Long>> stays = new HashMap<>();
 
     /** For each vat that is being moved, the kernel that was asked for and those where it may end. */
     private final Map<String, Target> targets = new HashMap<>();
@@ -53,7 +53,8 @@ final class VatMover {
         client.kernel();
     }
 
-    void start(int vats) {
+    void start(int vats, Map<String, Integer> homes) {
+        homes.forEach((vat, kernel) -> staysOf(vat).put(kernel, Long.MAX_VALUE));
         for (int vat = 0; vat < vats; vat++) {
             unfinished.add(new CompletableFuture<>());
             moveSoon("v" + vat, unfinished.getLast());
@@ -61,9 +62,9 @@ final class VatMover {
         watchMaps();
     }
 
-    /** By vat: every kernel that it may have moved to. */
-    Map<String, Set<Integer>> destinations() {
-        return destinations;
+    /** By vat: every kernel that it may have been on, and when it had surely left, or {@code Long.MAX_VALUE}. */
+    Map<String, Map<Integer, Long>> stays() {
+        return stays;
     }
 
     void finish() {
@@ -79,6 +80,10 @@ final class VatMover {
                 .map(ClusterMap.Seat::kernel)
                 .toList();
         return choices.get(dice.nextInt(choices.size()));
+    }
+
+    private Map<Integer, Long> staysOf(String vat) {
+        return stays.computeIfAbsent(vat, _ -> new HashMap<>());
     }
 
     private void watchMaps() {
@@ -120,11 +125,14 @@ final class VatMover {
                                 world.trace()
                                         .note("moving " + vat + " to kernel " + kernel + " gives "
                                                 + (error == null ? entry : error));
-                                if (!(error instanceof Failure refusal
+                                if (error == null) {
+                                    long nowMillis = world.now().toEpochMilli();
+                                    target.allowed.forEach(each -> staysOf(vat).put(each, nowMillis));
+                                    staysOf(vat).replaceAll((_, leftMillis) -> Math.min(leftMillis, nowMillis));
+                                    staysOf(vat).put(entry.kernel(), Long.MAX_VALUE);
+                                } else if (!(error instanceof Failure refusal
                                         && refusal.type().equals("MoveFailed"))) {
-                                    destinations
-                                            .computeIfAbsent(vat, _ -> new HashSet<>())
-                                            .addAll(target.allowed);
+                                    target.allowed.forEach(each -> staysOf(vat).put(each, Long.MAX_VALUE));
                                 }
                                 if (error == null && target.allowed.contains(entry.kernel())) {
                                     moveSoon(vat, done);

@@ -190,7 +190,8 @@ final class MembersTest {
     @CsvSource({"262144, 5", "1024, 11"})
     void aReplicaCanCrashWhileItTakesInALongBacklog(int partBytes, int leastWrites) {
         LogTuning usual = LogTuning.DEFAULT;
-        LogTuning tuning = new LogTuning(usual.overlayBytes(), usual.checkpointBytes(), usual.segmentBytes(), usual.retainedBytes(), partBytes);
+        LogTuning tuning = new LogTuning(
+                usual.overlayBytes(), usual.checkpointBytes(), usual.segmentBytes(), usual.retainedBytes(), partBytes);
         for (int write = 1; write < 12; write++) {
             Group group = Group.started(write, 3, tuning);
             Machine behind = group.machine(2);

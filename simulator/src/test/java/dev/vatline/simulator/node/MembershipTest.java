@@ -2,8 +2,6 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.node.charter.Charter;
-import java.util.function.Consumer;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
@@ -14,6 +12,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -25,6 +24,7 @@ import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

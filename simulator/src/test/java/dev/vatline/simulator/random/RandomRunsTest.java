@@ -74,6 +74,27 @@ class RandomRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsThroughSleepsOfUpToFourNodesOfNine() {
+        assertAllPass(8, seed -> Setting.disturbingClocks(seed, 9));
+    }
+
+    /** These programs outlast the doubt that the client's calls cast on the time. */
+    @Test
+    void noCallBetweenVatsWaitsForTheTimeToBeConfirmed() {
+        assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100));
+    }
+
+    @Test
+    void everyPromiseHoldsOnOneNode() {
+        assertAllPass(40, seed -> Setting.of(seed, OptionalInt.of(1)));
+    }
+
+    @Test
+    void aClientThatMissesTheDrainOfTheOnlyNodeFindsItsHeir() {
+        assertThat(RandomRun.of(Setting.of(330, OptionalInt.of(1))).failure()).isNull();
+    }
+
+    @Test
     void aRunIsNotJudgedWhileAClientReconnects() {
         assertThat(run(31_092_068).failed()).isFalse();
     }
@@ -118,6 +139,13 @@ class RandomRunsTest {
     private static boolean isPlain(long seed) {
         Setting setting = Setting.of(seed, OptionalInt.empty());
         return setting.chores().isEmpty() && setting.regions() * setting.nodesPerRegion() <= 3;
+    }
+
+    private static void assertAllPass(int seeds, LongFunction<Setting> setting) {
+        int threads = Runtime.getRuntime().availableProcessors();
+        assertThat(Tally.of(1, seeds, threads, seed -> RandomRun.of(setting.apply(seed)), _ -> {})
+                        .examples())
+                .isEmpty();
     }
 
     private static Verdict run(long seed) {
