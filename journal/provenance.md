@@ -24,6 +24,11 @@ Any other new record of that class parks the turn if it may be a changed copy: i
 **Components that were removed on purpose** are [outside all this](bugs/removed-component-parked-turns.md), since no version is coming for a parked turn.
 
 **What cannot be decided.** Take a row `Day(cents = 100)` with an unknown fee, and a turn that reads it and puts `Day(0)`. One program has withdrawn 100, and the fee must stay. Another has begun a new day, and it must go. Their reads and writes are the same.
-The key is taken for the entity, as in SQL, because the only other answer is to write no row after a rollback. A record of numbers alone that is made anew for another key is likewise either a copy or a stranger, and is taken for a stranger. Both are known issues.
+The key is taken for the entity, as in SQL, because the only other answer is to write no row after a rollback.
 
-**Checked** by `RandomHistoriesTest`: 300 seeds of 400 turns among three versions, against an array of whole records.
+Likewise take a turn that reads that row and puts `Day(100)` under another key. One program archives the day, and the fee must go with it. Another opens the next day with the same balance, and must not charge the fee twice.
+Their running jars and their rows are the same too. It is taken for a stranger, and the first row keeps its fee. If the turn also removes that row, it is parked, so the last copy of a fee is never lost in this way.
+
+Parking would be safe in both. But it would have to park every turn that reads such a row and saves a record of its class, so a rollback would stop every ledger. Both are known issues.
+
+**Checked** by `RandomHistoriesTest`: 300 seeds of 400 turns among three versions, against an array of whole records. `RandomRemovalsTest` adds removals, renamings and dropped tables.

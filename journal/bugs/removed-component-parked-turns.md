@@ -8,11 +8,7 @@ Found by: an independent test of [the fix for rollbacks](step-stripped-a-compone
 
 **Fix.** A kernel finds the removed components in the program's history, which it already keeps for a lost shard's heir. So no message changes, and installations that 0.4.0 saved are covered. Such components are saved as before, and left out of all else.
 
-Three cases are known issues:
-
-- A row keeps a removed component even if another record takes its key, which a later rollback shows. Parking that turn would also park updates for good.
-- The history does not say which version removed a component. So a version from before it was added leaves it out too.
-- A kernel has no history of a program that was last changed before kernels kept them. Upgrading to the running jar sends it.
+[Its first form missed some cases](removal-depended-on-places.md).
 
 **Cost.** A kernel reads the schema of such a program's jar when it first runs it.
 

@@ -6,7 +6,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class KeptComponents implements UnknownComponents {
     /** The records that must be written somewhere before the turn ends, and have not been yet. */
     private @Nullable IdentityHashMap<Object, List<Unknown>> owed;
 
-    private Set<String> removed = Set.of();
+    private RemovedComponents removed = RemovedComponents.NONE;
     private boolean isOwing;
     private List<Unknown> followed = List.of();
 
@@ -43,11 +42,11 @@ public final class KeptComponents implements UnknownComponents {
             byRecord = new IdentityHashMap<>();
         }
         byRecord.put(record, components);
-        List<Unknown> wanted = stillWanted(components);
+        List<Unknown> wanted = stillWanted(record.getClass(), components);
         if (provenance != null && !wanted.isEmpty()) {
             provenance.partlyKnown(record, wanted.getFirst());
         }
-        if (isOwing) {
+        if (isOwing && !wanted.isEmpty()) {
             owed = owed == null ? new IdentityHashMap<>() : owed;
             owed.put(record, components);
         }
@@ -59,22 +58,32 @@ public final class KeptComponents implements UnknownComponents {
     }
 
     /** Says which components were removed on purpose. No version is coming that a turn could wait for, to pass them on. */
-    public void removed(Set<String> names) {
-        removed = names;
+    public void removed(RemovedComponents components) {
+        removed = components;
     }
 
-    /** Whether a row's unknown components are all removed ones, which stay with any record of its class that has none of its own. */
+    /**
+     * Whether a row's unknown components are all removed ones, and stay with the record that replaces it. If that is plainly another
+     * record they go with the old one, which may be discarded.
+     */
     public boolean staysInItsRow(Object row, Object next) {
-        return row.getClass() == next.getClass()
-                && of(next).isEmpty()
-                && stillWanted(of(row)).isEmpty();
+        if (row.getClass() != next.getClass()
+                || !stillWanted(row.getClass(), of(row)).isEmpty()) {
+            return false;
+        }
+        boolean stays = of(next).isEmpty() && (provenance == null || !provenance.isAnother(row, next));
+        if (!stays) {
+            of(row).forEach(this::follow);
+        }
+        return stays;
     }
 
-    private List<Unknown> stillWanted(List<Unknown> components) {
-        return removed.isEmpty() || components.isEmpty()
+    /** Those that were not removed on purpose. */
+    public List<Unknown> stillWanted(Class<?> record, List<Unknown> components) {
+        return removed.names().isEmpty() || components.isEmpty()
                 ? components
                 : components.stream()
-                        .filter(each -> !removed.contains(each.name()))
+                        .filter(each -> !removed.has(record, each.name()))
                         .toList();
     }
 
@@ -150,7 +159,7 @@ public final class KeptComponents implements UnknownComponents {
             owed.remove(record);
         }
         List<Unknown> components = of(record);
-        List<Unknown> wanted = stillWanted(components);
+        List<Unknown> wanted = stillWanted(record.getClass(), components);
         if (provenance != null) {
             provenance.written(record, !wanted.isEmpty(), use);
         }

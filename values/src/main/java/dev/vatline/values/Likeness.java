@@ -63,7 +63,7 @@ final class Likeness {
                 : List.of();
     }
 
-    private static Optional<Object> idOf(Object record) {
+    static Optional<Object> idOf(Object record) {
         RecordType type = RecordType.of(record.getClass());
         int index = type.names().indexOf("id");
         return index < 0 ? Optional.empty() : Optional.ofNullable(type.components(record)[index]);

@@ -97,7 +97,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
                 && saved.bytes().length > 0) {
             try {
                 ValueReader in = ValueReader.open(saved, scope);
-                in.onUnknown(UnknownComponents.REFUSE);
+                in.refuseWanted();
                 Object read = in.value(value);
                 return in.hasMigrated() ? read : null;
             } catch (ValueException _) {

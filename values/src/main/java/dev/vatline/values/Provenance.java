@@ -54,6 +54,14 @@ final class Provenance {
         return true;
     }
 
+    /** Whether a record has another id than a row. With no id, whether it came from elsewhere with other texts or references. */
+    boolean isAnother(Object row, Object next) {
+        Optional<Object> id = Likeness.idOf(row);
+        return id.isPresent()
+                ? !Parts.areSame(id.get(), Likeness.idOf(next).orElse(null))
+                : read.contains(next) && !Likeness.haveSameNames(row, next);
+    }
+
     void written(Object record, boolean isPartlyKnown, KeptComponents.Use use) {
         PartlyKnown others = byClass.get(record.getClass());
         if (others == null) {

@@ -241,7 +241,7 @@ public final class RecordShape implements Shape {
             throw Migrator.laterForm(type, form);
         }
         Migrator migration = migrations().get(form - 1);
-        UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
+        UnknownComponents outer = in.refuseWanted();
         // What was saved in this record's place may have been a record that has since gained migrations of its own.
         Object old = migration.earlier() instanceof RecordShape fields && (form > 1 || fields.type == type)
                 ? fields.readFields(in, false)
@@ -294,7 +294,10 @@ public final class RecordShape implements Shape {
         for (int i = 0; i < values.length; i++) {
             if (!present[i]) {
                 if (!(shapes.get(i) instanceof Shape.OptionalOf)) {
-                    requireMayLack(record.names().get(i), isSpeltOut, unknown);
+                    requireMayLack(
+                            record.names().get(i),
+                            isSpeltOut,
+                            unknown == null ? List.of() : in.isSaved() ? in.stillWanted(type, unknown) : unknown);
                 }
                 values[i] = in.absent(shapes.get(i));
             }
@@ -344,9 +347,9 @@ public final class RecordShape implements Shape {
     }
 
     /** A component that is missing beside one that is unknown has probably been renamed, and zero would be wrong. */
-    private void requireMayLack(String name, boolean isSpeltOut, @Nullable List<Unknown> unknown) {
-        if (isSpeltOut || unknown != null) {
-            String instead = unknown == null
+    private void requireMayLack(String name, boolean isSpeltOut, List<Unknown> unknown) {
+        if (isSpeltOut || !unknown.isEmpty()) {
+            String instead = unknown.isEmpty()
                     ? ""
                     : ", and has the unknown " + Values.quote(unknown.getFirst().name());
             throw ValueException.wrongType(describe() + " lacks the component " + Values.quote(name) + instead);

@@ -102,7 +102,11 @@ public final class RemoteMethod {
     /** Reads the rest of a list as the arguments. At the end, optional ones may be left out, and nulls are ignored. */
     public @Nullable Object[] readArguments(ValueReader in) {
         @Nullable Object[] arguments = new Object[parameters.size()];
-        in.onUnknown(UnknownComponents.REFUSE);
+        if (in.isSaved()) {
+            in.refuseWanted();
+        } else {
+            in.onUnknown(UnknownComponents.REFUSE);
+        }
         boolean more = in.nextItem();
         for (int i = 0; i < arguments.length; i++) {
             Shape shape = parameters.get(i);

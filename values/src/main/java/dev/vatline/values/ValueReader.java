@@ -84,6 +84,23 @@ public final class ValueReader {
         return before;
     }
 
+    /** From now on, refuses unknown components unless they were removed on purpose. Returns what was done before. */
+    public UnknownComponents refuseWanted() {
+        UnknownComponents before = unknown;
+        return onUnknown((record, components) -> {
+            List<Unknown> wanted = stillWanted(record.getClass(), components);
+            if (wanted.isEmpty()) {
+                before.found(record, components);
+            } else {
+                UnknownComponents.REFUSE.found(record, wanted);
+            }
+        });
+    }
+
+    List<Unknown> stillWanted(Class<?> record, List<Unknown> components) {
+        return kept == null ? components : kept.stillWanted(record, components);
+    }
+
     void foundUnknown(Object record, List<Unknown> components) {
         unknown.found(record, components);
     }

@@ -4,6 +4,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
+import dev.vatline.runtime.program.PastUpgrades;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
@@ -44,12 +45,17 @@ final class ProgramsCheck {
         if (versions.size() == 1) {
             return;
         }
-        Schema saved = Schema.empty();
-        for (String digest : versions) {
-            Schema next = schemaOf(programs, digest);
-            saved = next.parts().isEmpty() ? saved : new Upgrade(saved, next).merged();
+        HostSettings.standardize();
+        PastUpgrades past = PastUpgrades.of(versions.stream()
+                .filter(digest -> !Jar.isTrusted(digest))
+                .flatMap(digest -> programs.jar(digest).stream())
+                .toList());
+        if (!past.unsetFields().isEmpty() && seen.add(List.of(program, "unset"))) {
+            notes.add(("An upgrade of the program %s may have left zero or nothing in these fields of its old objects."
+                            + " Unless that was meant, or has been mended, add a @Migration that sets them:%n%s")
+                    .formatted(program, String.join("\n", past.unsetFields())));
         }
-        List<String> fields = new Upgrade(saved, schemaOf(programs, running)).unclearFields();
+        List<String> fields = new Upgrade(past.saved(), schemaOf(programs, running)).unclearFields();
         if (!fields.isEmpty() && seen.add(List.of(program))) {
             notes.add("Old objects of the program %s may wait for an upgrade:%n%s"
                     .formatted(program, String.join("\n", fields)));

@@ -12,6 +12,7 @@ import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RecordHistory;
+import dev.vatline.runtime.program.Removals;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.service.ServiceProgram;
@@ -22,6 +23,7 @@ import dev.vatline.runtime.vat.RowTable;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.RemovedComponents;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
@@ -33,7 +35,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -42,12 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
-    /**
-     * A program as this kernel has it.
-     *
-     * @param removed the names of the components that were removed on purpose
-     */
-    private record Installed(Installation installation, LoadedProgram current, Set<String> removed) {}
+    /** A program as this kernel has it. */
+    private record Installed(Installation installation, LoadedProgram current, RemovedComponents removed) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -284,12 +281,12 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     /** By the history that comes before each change, which release 0.4.0 sent too. */
-    private Set<String> removedComponents(Installation installation, LoadedProgram current, Delivery delivery) {
+    private RemovedComponents removedComponents(Installation installation, LoadedProgram current, Delivery delivery) {
         return installation.doubtful().isPresent()
                         && findHostRow("histories", programOf(delivery), delivery) instanceof Schema history
                         && history.hasRemovedComponents()
-                ? history.removedComponents(Schema.of(jar(installation.current(), delivery), current.durableTypes()))
-                : Set.of();
+                ? new Removals(history).seenBy(installation.current(), jar(installation.current(), delivery), current)
+                : RemovedComponents.NONE;
     }
 
     /** A jar that an earlier release deployed runs only if this one would deploy it. */

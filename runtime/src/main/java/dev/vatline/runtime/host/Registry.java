@@ -13,6 +13,7 @@ import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RecordHistory;
+import dev.vatline.runtime.program.Removals;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.program.Vouches;
@@ -166,7 +167,7 @@ record Registry(
                             + " this upgrade cannot be fully checked: deploy them in order on a local cluster, and try it there; if it passes, use "
                             + Vouches.Claim.HISTORY.option(name));
         }
-        return Optional.of(upgrade.merged());
+        return Optional.of(new Removals(saved).continuedIn(upgrade.merged(), digest));
     }
 
     /** The jars that {@link #releaseNow} would compare if it ran now. */

@@ -34,6 +34,7 @@ public final class ConductCheck {
     private final Conduct before;
     private final Conduct after;
     private final Set<Problem> problems = new LinkedHashSet<>();
+    private final Set<String> unset = new TreeSet<>();
 
     private ConductCheck(Upgrade upgrade, Conduct before, Conduct after) {
         this.upgrade = upgrade;
@@ -53,6 +54,13 @@ public final class ConductCheck {
         }
         check.checkSought();
         return List.copyOf(check.problems);
+    }
+
+    /** The fields and tables that an upgrade may leave without the values that a constructor gives them. */
+    static Set<String> unsetFields(Upgrade upgrade, Conduct before, Conduct after) {
+        ConductCheck check = new ConductCheck(upgrade, before, after);
+        after.classes.forEach(check::checkClass);
+        return check.unset;
     }
 
     private void checkClass(String type, OfClass next) {
@@ -258,6 +266,9 @@ public final class ConductCheck {
     }
 
     private void refuse(String near, Claim claim, String subject, String text) {
+        if (claim == Claim.EMPTY) {
+            unset.add(subject);
+        }
         if (!upgrade.vouches().has(claim, subject)) {
             problems.add(new Problem(near, text + ", use " + claim.option(subject)));
         }

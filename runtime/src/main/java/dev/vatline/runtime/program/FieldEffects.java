@@ -48,7 +48,12 @@ final class FieldEffects {
 
     private record Call(Method method, List<Set<Source>> arguments) {}
 
-    private record Summary(Set<String> facts, Set<Source> result) {}
+    /** @param unasked the fills that may happen outside any loop over a constructor's parameter */
+    private record Summary(Set<String> facts, Set<Source> result, Set<String> unasked) {
+        Summary(Set<String> facts, Set<Source> result) {
+            this(facts, result, Set.of());
+        }
+    }
 
     private static final Set<Source> THE_OBJECT = only(Kind.THE_OBJECT, "");
     private static final Set<Source> GIVEN = only(Kind.GIVEN, "");
@@ -85,8 +90,8 @@ final class FieldEffects {
     }
 
     /**
-     * Whether a migration assigns or fills a field on every path. A loop may have no round, so it counts only if a constructor
-     * may leave the field empty too.
+     * Whether a migration assigns or fills a field on every path. A loop may have no round, so it counts only if the
+     * constructors fill the field in nothing but loops over their parameters.
      */
     static Predicate<Field> givenBy(Migrator migration, CodeReach code, Class<?> type) {
         Method method = Method.of(migration.method());
@@ -105,17 +110,17 @@ final class FieldEffects {
         return effects.setUnasked;
     }
 
-    /** The facts that hold after any of them. */
+    /** The fills that one of them may make unasked. */
     private Set<String> ofAllConstructors() {
-        List<Set<String>> facts = new ArrayList<>();
+        Set<String> fills = new HashSet<>();
         for (Method constructor : code.methodsOf(SourceLines.nameOf(type), ConstantDescs.INIT_NAME::equals)) {
             int slots = StackEffect.slotsOf(
                     MethodTypeDesc.ofDescriptor(constructor.descriptor()).parameterList());
             List<Set<Source>> arguments = new ArrayList<>(Collections.nCopies(slots, GIVEN));
             arguments.addFirst(THE_OBJECT);
-            facts.add(of(constructor, arguments).facts);
+            fills.addAll(of(constructor, arguments).unasked);
         }
-        return facts.stream().reduce(Interpreter::common).orElse(Set.of());
+        return fills;
     }
 
     private Summary of(Method method, List<Set<Source>> arguments) {
@@ -138,6 +143,9 @@ final class FieldEffects {
     private final class Run extends Interpreter<Set<Source>> {
         private final Method method;
 
+        /** By index: what each instruction may fill. */
+        private final Map<Integer, Set<String>> fills = new HashMap<>();
+
         Run(Method method) {
             super(code.flowOf(method), OTHER);
             this.method = method;
@@ -155,7 +163,37 @@ final class FieldEffects {
                             .map(index -> frameAt(index).facts())
                             .reduce(Interpreter::common)
                             .orElse(Set.of()),
-                    result());
+                    result(),
+                    fills.entrySet().stream()
+                            .filter(each -> !isInLoopOverGiven(each.getKey()))
+                            .flatMap(each -> each.getValue().stream())
+                            .collect(Collectors.toSet()));
+        }
+
+        /** A function is in the loop of the {@code forEach} that it is made for. */
+        private boolean isInLoopOverGiven(int index) {
+            if (flow.at(index) instanceof InvokeDynamicInstruction
+                    && flow.at(index + 1) instanceof InvokeInstruction call
+                    && call.name().stringValue().startsWith("forEach")
+                    && operandsAt(index + 1).getFirst().containsAll(GIVEN)) {
+                return true;
+            }
+            return frames.tailMap(index).keySet().stream()
+                    .anyMatch(end -> flow.successors(end).stream()
+                            .anyMatch(start -> start <= index && isEndedByGiven(start, end)));
+        }
+
+        /** Whether a parameter decides a loop's first way out, which is its condition. */
+        private boolean isEndedByGiven(int start, int end) {
+            return frames.subMap(start, end).keySet().stream()
+                    .filter(index -> flow.successors(index).stream().anyMatch(next -> next > end || next < start))
+                    .limit(1)
+                    .anyMatch(exit -> madeOf(operandsAt(exit)).equals(GIVEN));
+        }
+
+        private void mayFill(int index, Set<String> facts) {
+            facts.forEach(
+                    fact -> fills.computeIfAbsent(index, _ -> new HashSet<>()).add(fact));
         }
 
         /** By the start of each loop: what is filled by the end of every round. */
@@ -187,6 +225,7 @@ final class FieldEffects {
                 }
                 case ArrayStoreInstruction _ -> {
                     facts.addAll(filling(operands.getFirst()));
+                    mayFill(index, filling(operands.getFirst()));
                     yield madeOf(operands);
                 }
                 case ArrayLoadInstruction _, TypeCheckInstruction _ -> operands.getFirst();
@@ -194,10 +233,13 @@ final class FieldEffects {
                 case InvokeInstruction call -> {
                     Summary summary = call(call, operands);
                     facts.addAll(summary.facts);
+                    mayFill(index, summary.unasked);
                     yield isConstruction(call) ? madeOf(operands) : summary.result;
                 }
                 case InvokeDynamicInstruction function -> {
-                    Set<Source> fillers = fillsIn(call(function, operands).facts).stream()
+                    Summary summary = call(function, operands);
+                    mayFill(index, summary.unasked);
+                    Set<Source> fillers = fillsIn(summary.facts).stream()
                             .map(fact -> new Source(Kind.FILLER, fact.substring(FILLED.length())))
                             .collect(Collectors.toSet());
                     yield fillers.isEmpty() ? madeOf(operands) : fillers;
@@ -223,8 +265,11 @@ final class FieldEffects {
                     .anyMatch(source -> source.kind != Kind.GIVEN && source.kind != Kind.OTHER);
             return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
                     .map(target -> isHandedAnything ? of(target, operands) : new Summary(Set.of(), madeOf(operands)))
-                    .reduce((one, other) ->
-                            new Summary(common(one.facts, other.facts), either(one.result, other.result)))
+                    .reduce((one, other) -> new Summary(
+                            common(one.facts, other.facts),
+                            either(one.result, other.result),
+                            Stream.concat(one.unasked.stream(), other.unasked.stream())
+                                    .collect(Collectors.toSet())))
                     .or(() -> OwnCode.called(call)
                             .findFirst()
                             .map(callee -> outside(callee.owner() + "." + callee.name(), first, operands)))
@@ -245,9 +290,12 @@ final class FieldEffects {
                     || (callee.equals("java/util/Optional.ofNullable") && first.equals(EMPTY))) {
                 return new Summary(Set.of(), EMPTY);
             }
+            Set<String> filled = FILLING.matcher(callee).matches() ? filling(first) : Set.of();
+            boolean addsAllGiven = callee.endsWith("All") && madeOf(operands).equals(GIVEN);
             return new Summary(
-                    FILLING.matcher(callee).matches() ? filling(first) : Set.of(),
-                    OPENING.matcher(callee).matches() ? first : madeOf(operands));
+                    filled,
+                    OPENING.matcher(callee).matches() ? first : madeOf(operands),
+                    addsAllGiven ? Set.of() : filled);
         }
 
         private static Set<String> filling(Set<Source> container) {

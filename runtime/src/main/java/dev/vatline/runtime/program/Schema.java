@@ -170,29 +170,6 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
                                 || part.role() == Role.FORM));
     }
 
-    /**
-     * The names of the components that the newest version has removed. A name is left out if it is also that of a component which the
-     * newest has and the running one lacks, since a turn knows them only by name.
-     */
-    public Set<String> removedComponents(Schema running) {
-        Set<String> removed = new TreeSet<>();
-        Set<String> newer = new TreeSet<>();
-        parts.forEach((path, part) -> {
-            if (part.role() == Role.COMPONENT
-                    && running.parts.containsKey(part.parent())
-                    && !running.parts.containsKey(path)) {
-                Part record = parts.get(part.parent());
-                boolean isRemoved = part.is(Mark.REMOVED);
-                if (!isRemoved || (record != null && !record.is(Mark.REMOVED))) {
-                    (isRemoved ? removed : newer)
-                            .add(path.substring(part.parent().length() + 1));
-                }
-            }
-        });
-        removed.removeAll(newer);
-        return removed;
-    }
-
     /** The first release called a record's components fields, so these include objects' fields. There is always one. */
     public Set<String> componentNames() {
         Set<String> names = new TreeSet<>();

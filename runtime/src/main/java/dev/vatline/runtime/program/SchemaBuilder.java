@@ -42,6 +42,7 @@ final class SchemaBuilder {
     private final Collection<ObjectType> types;
     private final Map<RecordShape, List<String>> records = new LinkedHashMap<>();
     private final Map<String, RecordShape> recordsByPath = new HashMap<>();
+    private final Map<String, Class<?>> classesByForm = new HashMap<>();
     private final NavigableMap<String, Part> parts = new TreeMap<>();
 
     /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
@@ -72,6 +73,11 @@ final class SchemaBuilder {
     /** The record that is declared at each path. */
     Map<String, RecordShape> recordsByPath() {
         return recordsByPath;
+    }
+
+    /** The class that reads the components at each path of a record's form. */
+    Map<String, Class<?>> classesByForm() {
+        return classesByForm;
     }
 
     void addClass(ObjectType type) {
@@ -281,6 +287,7 @@ final class SchemaBuilder {
                     form == 1 ? record.firstForm() : migrations.get(form - 1).earlier();
             inEarlierForm(() -> {
                 if (earlier instanceof RecordShape old) {
+                    classesByForm.put(parent, old.type());
                     within(old, path, () -> addAll(parent, Role.COMPONENT, componentsOf(old)));
                 } else {
                     addInside(parent, Role.CONTENT, earlier);
@@ -288,6 +295,7 @@ final class SchemaBuilder {
             });
         }
         String present = addForm(path, migrations.size() + 1);
+        classesByForm.put(present, record.type());
         addAll(present, Role.COMPONENT, componentsOf(record));
         Map<String, Integer> counts = new HashMap<>();
         for (String way : record.lookalikes()) {

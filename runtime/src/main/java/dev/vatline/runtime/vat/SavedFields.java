@@ -106,9 +106,9 @@ final class SavedFields {
         return in.form() == type.form() ? null : type.migrations().get(in.form() - 1);
     }
 
-    /** What a migration takes over is not saved again, so it must know all of it. */
+    /** What a migration takes over is not saved again, so it must know all of it that is still wanted. */
     private static void take(ValueReader in, RecordShape earlier, int index, @Nullable Object[] taken) {
-        UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
+        UnknownComponents outer = in.refuseWanted();
         taken[index] = in.value(earlier.components().get(index));
         in.onUnknown(outer);
     }

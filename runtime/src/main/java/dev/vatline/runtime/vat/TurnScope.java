@@ -11,6 +11,7 @@ import dev.vatline.values.EarlierForm;
 import dev.vatline.values.KeptComponents;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.RemovedComponents;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
@@ -87,7 +88,7 @@ public final class TurnScope implements Scope {
     }
 
     /** Says which components were removed on purpose. */
-    public TurnScope without(Set<String> removed) {
+    public TurnScope without(RemovedComponents removed) {
         kept.removed(removed);
         return this;
     }
@@ -210,7 +211,7 @@ public final class TurnScope implements Scope {
     /** Another program's result can have more than this one asks for. A result from another version of this one cannot. */
     @Override
     public void foundInResult(Object record, List<Unknown> components) {
-        for (Unknown component : components) {
+        for (Unknown component : kept.stillWanted(record.getClass(), components)) {
             if (doubtful.isPresent() && doubtful.get().contains(component.name())) {
                 throw new ValueException(
                         ValueException.Kind.WOULD_LOSE_DATA,

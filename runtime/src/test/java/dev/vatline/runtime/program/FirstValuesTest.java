@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.runtime.Jars;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,14 +67,32 @@ class FirstValuesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A loop over constants is taken for one that may have no round",
-            withExceptions = AssertionError.class)
     void aLoopDoesNotStandForTheConstructorsLoopOverConstants() {
         String members = "Table<Long, Long> n = table(); A() { Map.of(1L, 5L).forEach(n::put); }";
         String migration = MIGRATION.replace("old) {}", "old) { Map.<Long, Long>of().forEach(n::put); }");
 
-        assertThat(upgrade(members + migration)).startsWith("app.A.n is set only by the constructor");
+        assertThat(upgrade(members + migration)).startsWith("app.A.n{} is set only by the constructor");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A() { for (long x : List.of(1L)) n.put(x, 5L); }                             | false
+            A(long given) { for (long x : List.of(1L)) n.put(x, given); }                | false
+            A(long given) { List.of(1L).forEach(x -> n.put(x, given)); }                 | false
+            A() { n.put(1L, 5L); } private A(int given) {}                               | false
+            A(boolean given) { if (given) n.put(1L, 5L); }                               | false
+            A(Map<Long, Long> given) { given.forEach(n::put); Map.of(1L, 5L).forEach(n::put); } | false
+            A(List<Long> given) { for (long x : given) n.put(x, 5L); }                   | true
+            A(long[] given) { for (long x : given) if (x > 0) n.put(x, 5L); }            | true
+            A(int given) { for (long i = 0; i < given; i++) n.put(i, 5L); }              | true
+            A() {} A(List<Long> given) { given.stream().sorted().forEach(this::add); } void add(long x) { n.put(x, 5L); } | true
+            A(List<Long> given) { for (long k : List.of(1L)) for (long x : given) n.put(x, k); } | true
+            """)
+    void aLoopStandsOnlyForLoopsOverParameters(String constructors, boolean isEnough) {
+        String migration = MIGRATION.replace("old) {}", "old) { Map.<Long, Long>of().forEach(n::put); }");
+
+        assertThat(upgrade("Table<Long, Long> n = table(); " + constructors + migration))
+                .matches(isEnough ? "" : ".*--vouch empty:app.A.n");
     }
 
     @Test
@@ -437,6 +456,21 @@ class FirstValuesTest {
                 "",
                 "n"));
         assertThat(app.run("")).isNotEqualTo("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            if (early > 0) n = 7;  | app.A.n app.A.t
+            n = 7; t.put(1L, 5L);  | ''
+            """)
+    void whatAnEarlierReleaseLetAMigrationLeaveUnsetIsNamed(String body, String named) {
+        String members = "long n; Table<Long, Long> t = table(); A(long given) { n = given; t.put(1L, 5L); }"
+                + MIGRATION.replace("old) {}", "old) { " + body + " }");
+        List<byte[]> jars = Stream.of("", members, members + " int unrelated;")
+                .map(each -> Jars.compile(source("int early; " + each, "", "0")))
+                .toList();
+
+        assertThat(String.join(" ", PastUpgrades.of(jars).unsetFields())).isEqualTo(named);
     }
 
     private List<String> vouch(String members) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A component that an upgrade removed stays in its row, and holds up no message. The kernel is told only what release 0.4.0 told it. */
+/** A component that an upgrade removed stays in its row, and holds up no message. Unless a test has the order noted, the kernel is told only what release 0.4.0 told it. */
 class RemovedComponentsTest {
     private static final String CARD = ", Optional<String> card";
     private static final String FEE = ", Optional<Long> fee";
@@ -54,6 +54,7 @@ class RemovedComponentsTest {
             new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
                     ::run);
     private Schema history;
+    private boolean notesOrder;
     private boolean sendsHistory = true;
     private final byte[] first = upgrade(CARD, "");
     private final long vat = kernel.create("app.A");
@@ -80,10 +81,38 @@ class RemovedComponentsTest {
     @Test
     void aRowThatWasUpdatedStillHasItAfterARollback() {
         upgrade("", "");
-        kernel.call(vat, "go", "anne");
+        kernel.call(vat, "go", "ann");
         install(first);
 
-        assertThat(kernel.ask(vat, "find")).hasToString("{id=anne, card=4111}");
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann, card=4111}");
+    }
+
+    @Test
+    void soHasOneWhoseOtherTextsWereChanged() {
+        String table = "Table<Long, Bill> t = table();";
+        byte[] carded = upgradeTo(BOOKS.formatted(
+                ", String state" + CARD, table, "t.put(1L, " + BILL.replace(", ", ", \"due\", ") + ");", "t.get(1L)"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        upgradeTo(
+                BOOKS.formatted(", String state", table, "t.update(1L, old -> new Bill(old.id(), \"paid\"));", "null"));
+        kernel.call(books, "go");
+        install(carded);
+
+        assertThat(kernel.ask(books, "find")).hasToString("{id=ann, state=paid, card=4111}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"step", "result"})
+    void itHoldsUpNoStepThatWasAlreadyWaiting(String way) {
+        Turn turn = kernel.call(vat, "go", way);
+        for (Act.Send call : Bench.acts(turn, Act.Send.class)) {
+            kernel.settle(call.result(), kernel.deliver(vat, call.message()).outcome());
+        }
+        upgrade("", "");
+        Bench.acts(turn, Act.Await.class).forEach(kernel::resume);
+
+        assertThat(kernel.ask(vat, "taken")).isEqualTo("ann");
     }
 
     @Test
@@ -105,10 +134,11 @@ class RemovedComponentsTest {
         install(second);
 
         assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, card=5500}");
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
+        assertThat(kernel.call(vat, "go", "call").isParked()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing tells it from an update of the row", withExceptions = AssertionError.class)
     void anotherRecordThatTookItsRowDoesNotHaveItAfterARollback() {
         upgrade("", "");
         kernel.call(vat, "go", "bo");
@@ -118,8 +148,18 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The history does not say which version removed it", withExceptions = AssertionError.class)
     void aVersionFromBeforeItWasAddedStillPassesItOn() {
+        notesOrder = true;
+        addRemoveAndRollBack();
+    }
+
+    @Test
+    @ExpectedToFail(value = "That history does not say which version removed it", withExceptions = AssertionError.class)
+    void soItDoesIfAnEarlierReleaseMadeTheUpgrades() {
+        addRemoveAndRollBack();
+    }
+
+    private void addRemoveAndRollBack() {
         upgrade(CARD, FEE);
         kernel.call(vat, "keep", new Charged("bo", 25));
         upgrade("", "");
@@ -136,9 +176,6 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The removal is looked for only in places that the running version has",
-            withExceptions = AssertionError.class)
     void itIsStillLeftOutOnceItsFirstTableIsDropped() {
         upgradeTo(BOOKS.formatted(CARD, "Table<Long, Bill> old = table();", "old.put(1L, " + BILL + ");", "null"));
         long books = kernel.create("app.B");
@@ -152,9 +189,6 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A migration's input refuses every unknown component",
-            withExceptions = AssertionError.class)
     void itHoldsUpNoMigration() {
         upgradeTo(BOOKS.formatted(CARD, "Bill held;", "held = " + BILL + ";", "held"));
         long books = kernel.create("app.B");
@@ -166,6 +200,21 @@ class RemovedComponentsTest {
         assertThat(kernel.call(books, "find").isParked()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(value = "Nothing tells it from an update of the row", withExceptions = AssertionError.class)
+    void aFreshRecordWithNoIdDoesNotInheritIt() {
+        String table = "Table<Long, Bill> t = table();";
+        String source = BOOKS.replace("String id", "String payer");
+        byte[] carded = upgradeTo(source.formatted(CARD, table, "t.put(1L, " + BILL + ");", "t.get(1L)"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        upgradeTo(source.formatted("", table, "t.update(1L, old -> new Bill(\"bo\"));", "null"));
+        kernel.call(books, "go");
+        install(carded);
+
+        assertThat(kernel.ask(books, "find")).asString().doesNotContain("4111");
+    }
+
     private byte[] upgrade(String ofPay, String ofRefund) {
         return upgradeTo(PROGRAM.replace("OF_PAY", ofPay)
                 .replace("OF_REFUND", ofRefund)
@@ -175,7 +224,8 @@ class RemovedComponentsTest {
     private byte[] upgradeTo(String source) {
         byte[] jar = Jars.compile(source);
         Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
-        history = history == null ? schema : new Upgrade(history, schema).merged();
+        Schema merged = history == null ? schema : new Upgrade(history, schema).merged();
+        history = history == null || !notesOrder ? merged : new Removals(history).continuedIn(merged, Jar.digest(jar));
         if (sendsHistory) {
             kernel.ask(Names.host(0), "keepHistory", "app", history);
         }

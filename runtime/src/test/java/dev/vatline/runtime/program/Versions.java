@@ -9,13 +9,16 @@ import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.RemovedComponents;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -28,6 +31,8 @@ final class Versions {
     private Conduct newest;
     private LoadedProgram current;
     private AdoptedClasses adopter;
+    private final Map<LoadedProgram, byte[]> jars = new HashMap<>();
+    private RemovedComponents removed = RemovedComponents.NONE;
     private int steps;
     private boolean isOfTheFirstRelease;
 
@@ -38,6 +43,7 @@ final class Versions {
     Versions(byte[] jar) {
         current = LoadedProgram.load(jar);
         programs.add(current);
+        jars.put(current, jar);
         saved = Schema.of(jar, current.durableTypes());
         newest = Conduct.of(jar, current.durableTypes());
         object = bench.create("app.A");
@@ -65,7 +71,8 @@ final class Versions {
                 .map(Upgrade.Problem::text)
                 .toList();
         if (problems.isEmpty()) {
-            saved = upgrade.merged();
+            saved = new Removals(saved).continuedIn(upgrade.merged(), Jar.digest(jar));
+            jars.put(next, jar);
             newest = conduct;
             programs.add(next);
             current = next;
@@ -118,6 +125,12 @@ final class Versions {
         current = programs.get(version - 1);
     }
 
+    /** Switches to a version, and tells its turns which components were removed on purpose. */
+    void install(int version) {
+        switchTo(version);
+        removed = new Removals(saved).seenBy(Jar.digest(jars.get(current)), jars.get(current), current);
+    }
+
     /** What the turn shows, or why it was parked. */
     String run(String what) {
         return shown(turn(what));
@@ -165,6 +178,7 @@ final class Versions {
         return new TurnRunner(
                         new TurnScope(delivery)
                                 .adoptedBy(adopter)
+                                .without(removed)
                                 .doubting(Optional.of(isOfTheFirstRelease ? Set.of() : saved.componentNames())),
                         code)
                 .run(_ -> null);

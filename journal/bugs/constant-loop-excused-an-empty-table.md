@@ -1,0 +1,11 @@
+# A constructor's loop over constants excused an empty table
+
+Found by: an independent test of [the last fix for loops](loops-and-inner-classes-passed-the-check.md) (by a model), on real nodes.
+
+**How it showed.** A constructor newly said `Map.of("*", 1000L).forEach(limits::put)`, and the migration copied an empty map. The upgrade was accepted, and 999,999 passed the limit. So it did with a plain `put` beside a second constructor.
+
+**Cause.** A migration's loop counted unless every constructor was sure to fill the field.
+
+**Fix.** It counts only if no constructor may fill the field outside a loop over one of its parameters.
+
+**Tests.** `FirstValuesTest.aLoopDoesNotStandFor*` and `aLoopStandsOnlyFor*`.
