@@ -10,7 +10,9 @@ import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -60,6 +62,30 @@ final class ClientScope implements Scope {
             task.run();
         } finally {
             callers.set(own);
+        }
+    }
+
+    /** Runs a method of the program's for a call. */
+    void runMethod(UUID call, Consumer<Handling> method) {
+        Caller caller = caller();
+        UUID outer = caller.call;
+        caller.call = call;
+        try {
+            runFor(call, () -> method.accept(new Handling(call, intake.draftsSoFar(), null)));
+        } finally {
+            caller.call = outer;
+        }
+    }
+
+    /** Runs a task whose requests count as sent for a call, or for none. */
+    void runFor(@Nullable UUID cause, Runnable task) {
+        Caller caller = caller();
+        UUID outer = caller.cause;
+        caller.cause = cause;
+        try {
+            task.run();
+        } finally {
+            caller.cause = outer;
         }
     }
 
@@ -158,10 +184,17 @@ final class ClientScope implements Scope {
     public void resolve(NameHandle resolver, Outcome outcome) {
         Caller caller = caller();
         var step = new Draft.Resolve(usable(resolver, caller), outcome, caller.takeMentions(outcome.references()));
+        Draft draft = (caller.block == null ? new Draft(caller) : caller.block).add(step);
+        OwnPromise own = step.resolver().own;
+        if (own != null && own.decider == null) {
+            own.decider = new Handling.Decision(caller, caller.cause, intake.draftsSoFar());
+            Handling answered = own.answers;
+            if (answered != null) {
+                draft.answers = answered.decidedBy(own);
+            }
+        }
         if (caller.block == null) {
-            submit(new Draft(caller).add(step));
-        } else {
-            caller.block.add(step);
+            submit(draft);
         }
     }
 

@@ -56,39 +56,48 @@ final class Deliveries {
             }
             running = returned;
         }
-        Caller caller = scope.caller();
-        UUID outer = caller.call;
-        caller.call = new UUID(call.event.id().prefix(), call.event.id().name());
         try {
-            ExportedObject.Target target = call.export == null ? null : call.export.target;
-            if (target != null && target.object() instanceof Relay.Guest guest) {
-                guest.called(call.event.message(), outcome -> {
-                    answer(caller, call.event.call(), outcome);
-                    call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
-                });
-                return;
-            }
-            answer(
-                    caller,
-                    call.event.call(),
-                    target == null
-                            ? ClientFailures.EXPORTER_ENDED
-                            : target.type().dispatch(target.object(), call.event.message(), scope));
+            var id = new UUID(call.event.id().prefix(), call.event.id().name());
+            scope.runMethod(id, handling -> dispatch(call, handling));
         } finally {
-            caller.call = outer;
             returned.complete(null);
             Reference.reachabilityFence(call.arguments);
         }
     }
 
-    private void answer(Caller caller, long call, Outcome outcome) {
+    private void dispatch(Call call, Handling handling) {
+        Caller caller = scope.caller();
+        ExportedObject.Target target = call.export == null ? null : call.export.target;
+        if (target != null && target.object() instanceof Relay.Guest guest) {
+            guest.called(call.event.message(), outcome -> {
+                answer(caller, call.event.call(), outcome, handling);
+                call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
+            });
+            return;
+        }
+        Outcome outcome = target == null
+                ? ClientFailures.EXPORTER_ENDED
+                : target.type().dispatch(target.object(), call.event.message(), scope);
+        answer(caller, call.event.call(), outcome, handling);
+    }
+
+    private void answer(Caller caller, long call, Outcome outcome, Handling handling) {
         List<Held> mentions = caller.takeMentions(outcome.references());
         Draft answer = new Draft(caller).add(new Draft.Answer(call, outcome, mentions));
-        CompletableFuture<Void> decided = outcome instanceof Outcome.Reference ? mentions.getFirst().decided : null;
-        if (decided == null) {
+        Held result = outcome instanceof Outcome.Reference ? mentions.getFirst() : null;
+        OwnPromise own = result == null ? null : result.own;
+        Runnable submit = () -> {
+            if (own != null) {
+                own.answers = handling;
+            }
+            answer.answers = handling.decidedBy(own);
             scope.submit(answer);
+        };
+        CompletableFuture<Void> decided = result == null ? null : result.decided;
+        if (decided == null) {
+            submit.run();
         } else {
-            var _ = decided.thenRun(() -> scope.submit(answer));
+            var _ = decided.thenRun(submit);
         }
     }
 }

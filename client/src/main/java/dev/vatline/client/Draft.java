@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A request before it has a number and the kernel's names. It keeps the handles that it mentions reachable. */
@@ -54,8 +55,18 @@ final class Draft implements Work {
     /** A heartbeat does, or a worker that is slowed with its client would be taken for dead. A report follows what its method sent. */
     final boolean overtakes;
 
+    /** The call that its thread was working for. */
+    final @Nullable UUID cause;
+
+    /** How many drafts were submitted before it. */
+    long number;
+
     @Nullable
     Once once;
+
+    /** The run of a method whose caller it tells the outcome. */
+    @Nullable
+    Handling answers;
 
     /** What must wait until its block of calls has been sent or given up. */
     List<Runnable> afterBlock = List.of();
@@ -63,6 +74,7 @@ final class Draft implements Work {
     Draft(Caller caller) {
         this.caller = caller;
         this.trace = caller.trace;
+        this.cause = caller.cause;
         this.overtakes = caller.isHeartbeat;
     }
 

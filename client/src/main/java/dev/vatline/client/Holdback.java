@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Holds a keyed request back until the promises from outside its block have settled, so that its fingerprint is complete and its
@@ -34,6 +36,12 @@ final class Holdback {
     /** The requests with one key, of which the first must be the one that runs. */
     private record Attempts(String key) implements Topic {}
 
+    /** The requests that were sent for a call on one of the program's objects. */
+    private record SentFor(UUID call) implements Topic {}
+
+    /** The requests that a thread sent for no known call. */
+    private record SentBy(Caller thread) implements Topic {}
+
     private enum All implements Topic {
         LOOKUPS,
         REQUESTS
@@ -52,6 +60,8 @@ final class Holdback {
             this.work = work;
         }
     }
+
+    private static final Pattern CALL_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
     private final Held host;
     private final Consumer<Work> next;
@@ -91,12 +101,19 @@ final class Holdback {
                     queue(waiting, new Attempts(draft.once.key()));
                 }
                 draft.steps.forEach(step -> place(waiting, step));
+                if (draft.answers != null) {
+                    followRequests(waiting, draft.answers);
+                }
+                if (draft.answers == null || draft.hasCall()) {
+                    joinCauses(waiting, draft);
+                }
             }
             case Work.Release(Held released) -> {
                 released.heldRelease = waiting;
                 reach(List.of(released)).forEach(held -> queue(waiting, new Uses(held.name())));
             }
             case Work.Barrier _ -> queue(waiting, All.REQUESTS);
+            case Work.Report report -> followRequests(waiting, report.handling());
             case Work.Drop _, Work.Seen _ -> {}
         }
         countDown(List.of(waiting));
@@ -112,6 +129,32 @@ final class Holdback {
         all.clear();
         ends.clear();
         awaited.clear();
+    }
+
+    /** A key that has a call's id in it shows the cause, on whichever thread it is sent. */
+    private void joinCauses(Waiting waiting, Draft draft) {
+        join(waiting, draft.cause == null ? new SentBy(draft.caller) : new SentFor(draft.cause));
+        if (draft.once != null) {
+            CALL_ID.matcher(draft.once.key())
+                    .results()
+                    .forEach(id -> join(waiting, new SentFor(UUID.fromString(id.group()))));
+        }
+    }
+
+    private void followRequests(Waiting answer, Handling handling) {
+        follow(answer, new SentFor(handling.call()));
+        Handling.Decision decision = handling.decision();
+        if (decision == null) {
+            return;
+        }
+        Topic sent = decision.cause() == null ? new SentBy(decision.thread()) : new SentFor(decision.cause());
+        for (Waiting earlier : ends.getOrDefault(sent, Set.of())) {
+            if (earlier.work instanceof Draft draft
+                    && draft.number >= handling.draftsBefore()
+                    && draft.number < decision.draftsBefore()) {
+                follow(answer, earlier);
+            }
+        }
     }
 
     private void place(Waiting waiting, Draft.Step step) {
@@ -183,10 +226,14 @@ final class Holdback {
     /** Waits for a line, without making it longer. */
     private void follow(Waiting waiting, Topic topic) {
         for (Waiting earlier : ends.getOrDefault(topic, Set.of())) {
-            if (earlier != waiting) {
-                earlier.followers.add(waiting);
-                waiting.missing++;
-            }
+            follow(waiting, earlier);
+        }
+    }
+
+    private void follow(Waiting waiting, Waiting earlier) {
+        if (earlier != waiting) {
+            earlier.followers.add(waiting);
+            waiting.missing++;
         }
     }
 

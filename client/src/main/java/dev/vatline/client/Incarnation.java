@@ -154,7 +154,7 @@ final class Incarnation implements Line.Owner {
             switch (work) {
                 case Draft draft -> draft.breakResults(reason.asNotRun());
                 case Work.Barrier barrier -> pass(barrier, reason);
-                case Work.Release _, Work.Drop _, Work.Seen _ -> {}
+                case Work.Release _, Work.Drop _, Work.Seen _, Work.Report _ -> {}
             }
         }
         unbound.clear();
@@ -363,6 +363,7 @@ final class Incarnation implements Line.Owner {
             case Work.Release(Held held) -> scope.holdings.release(held);
             case Work.Drop(Held held) -> scope.holdings.drop(held);
             case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
+            case Work.Report report -> report.send().run();
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;

@@ -11,8 +11,8 @@ import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,57 +23,87 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
 
     @Override
     public Worker.Attempt start(WorkerDesk.Job job, ServicePolicy policy, Worker.Ending done) {
-        var returned = new CompletableFuture<Void>();
-        Runnable interrupt = threads.start(() -> {
-            Caller caller = session.scope.caller();
-            UUID outer = caller.call;
-            caller.call = job.id();
+        var attempt = new Run(job, done);
+        attempt.interrupt = threads.start(() -> {
             try {
-                run(job, caller, done);
+                session.scope.runMethod(job.id(), attempt::run);
             } finally {
-                caller.call = outer;
-                returned.complete(null);
+                attempt.returned.complete(null);
             }
         });
-        return () -> {
+        return attempt;
+    }
+
+    private final class Run implements Worker.Attempt {
+        private final WorkerDesk.Job job;
+        private final Worker.Ending done;
+        private final CompletableFuture<Void> returned = new CompletableFuture<>();
+        private Runnable interrupt = () -> {};
+
+        /** Null until it has an answer. */
+        private volatile @Nullable Handling answered;
+
+        Run(WorkerDesk.Job job, Worker.Ending done) {
+            this.job = job;
+            this.done = done;
+        }
+
+        @Override
+        public CompletableFuture<Void> cancel() {
             interrupt.run();
             return returned;
-        };
-    }
-
-    private void run(WorkerDesk.Job job, Caller caller, Worker.Ending done) {
-        ClientScope scope = session.scope;
-        RemoteType.Call call;
-        try {
-            call = target.type().read(job.message().unpack(scope), scope);
-        } catch (RuntimeException error) {
-            done.report(Outcomes.notRun(error, Worker.ORIGIN), List.of(), true);
-            return;
         }
-        String origin = Worker.ORIGIN + ", " + call.method().label();
-        try {
-            Outcome outcome = Outcomes.of(call.method().invoke(target.object(), call.arguments()), scope);
-            List<Held> mentions = caller.takeMentions(outcome.references());
-            if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-                reportOnceSettled(mentions.getFirst(), origin, done);
+
+        @Override
+        public void afterItsRequests(Runnable report) {
+            Handling handling = answered;
+            if (handling == null) {
+                report.run();
             } else {
-                done.report(outcome, mentions, true);
+                session.scope.intake.submit(new Work.Report(handling, report));
             }
-        } catch (Throwable error) {
-            done.report(Outcomes.threw(error, origin), List.of(), isAnswer(error, origin));
         }
-    }
 
-    private void reportOnceSettled(Held promise, String origin, Worker.Ending done) {
-        var _ = promise.whenSettled()
-                .thenRun(() -> session.onLoop(() -> {
-                    Outcome outcome = Objects.requireNonNull(session.scope.outcome(promise));
-                    Throwable error = promise.stageError;
-                    done.report(
-                            outcome instanceof Outcome.Failure failure ? failure.asRan() : outcome,
-                            promise.inside,
-                            error == null || isAnswer(error, origin));
-                }));
+        private void report(Handling handling, Outcome outcome, List<Held> references, boolean isFinal) {
+            answered = isFinal ? handling : null;
+            done.report(outcome, references, isFinal);
+        }
+
+        private void run(Handling handling) {
+            ClientScope scope = session.scope;
+            RemoteType.Call call;
+            try {
+                call = target.type().read(job.message().unpack(scope), scope);
+            } catch (RuntimeException error) {
+                report(handling, Outcomes.notRun(error, Worker.ORIGIN), List.of(), true);
+                return;
+            }
+            String origin = Worker.ORIGIN + ", " + call.method().label();
+            try {
+                Outcome outcome = Outcomes.of(call.method().invoke(target.object(), call.arguments()), scope);
+                List<Held> mentions = scope.caller().takeMentions(outcome.references());
+                if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
+                    reportOnceSettled(mentions.getFirst(), origin, handling);
+                } else {
+                    report(handling, outcome, mentions, true);
+                }
+            } catch (Throwable error) {
+                report(handling, Outcomes.threw(error, origin), List.of(), isAnswer(error, origin));
+            }
+        }
+
+        private void reportOnceSettled(Held promise, String origin, Handling handling) {
+            var _ = promise.whenSettled()
+                    .thenRun(() -> session.onLoop(() -> {
+                        Outcome outcome = Objects.requireNonNull(session.scope.outcome(promise));
+                        Throwable error = promise.stageError;
+                        report(
+                                handling.decidedBy(promise.own),
+                                outcome instanceof Outcome.Failure failure ? failure.asRan() : outcome,
+                                promise.inside,
+                                error == null || isAnswer(error, origin));
+                    }));
+        }
     }
 
     /** Any other exception is logged, and brings another attempt. */

@@ -20,6 +20,12 @@ final class OwnPromise {
     /** Fixed by the first fingerprint, so that one process's attempts agree. The promises of one stage share it. */
     private final AtomicLong identity;
 
+    /** Who first decided it. The program's threads write this and the next. */
+    volatile Handling.@Nullable Decision decider;
+
+    /** The run of an exported method that has answered with it. */
+    volatile @Nullable Handling answers;
+
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
     private List<Long> references = List.of();

@@ -5,6 +5,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -95,8 +96,9 @@ final class ProgramWaits {
         if (inner.isDone()) {
             complete.run();
         } else {
+            UUID cause = session.scope.caller().cause;
             var _ = inner.whenComplete(
-                    (_, _) -> environment.threads().callbacks().execute(complete));
+                    (_, _) -> environment.threads().callbacks().execute(() -> session.scope.runFor(cause, complete)));
         }
         return outer;
     }

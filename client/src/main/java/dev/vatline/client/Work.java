@@ -3,7 +3,7 @@ package dev.vatline.client;
 import java.util.concurrent.CompletableFuture;
 
 /** What the program's threads hand to the loop. It is done in the order in which it was submitted. */
-sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier {
+sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier, Work.Report {
     /** Gives up a handle. */
     record Release(Held held) implements Work {}
 
@@ -12,6 +12,9 @@ sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Ba
 
     /** Says that the program has looked at a result's failure. */
     record Seen(Held held) implements Work {}
+
+    /** Lets a worker report an answer, after the requests that were sent for its call. */
+    record Report(Handling handling, Runnable send) implements Work {}
 
     /** Completes when everything before it is saved, and fails if one of its caller's requests was refused. */
     record Barrier(Caller caller, CompletableFuture<Void> saved) implements Work {}

@@ -12,6 +12,7 @@ final class WorkQueue {
     private final Runnable wake;
     private List<Work> waiting = new ArrayList<>();
     private long unsavedBytes;
+    private long drafts;
     private volatile @Nullable CompletableFuture<Void> room;
     private Outcome.@Nullable Failure closed;
 
@@ -27,6 +28,7 @@ final class WorkQueue {
             return closed;
         }
         if (work instanceof Draft draft) {
+            draft.number = drafts++;
             unsavedBytes += draft.sizeBytes();
             if (unsavedBytes >= limitBytes && room == null) {
                 room = new CompletableFuture<>();
@@ -52,6 +54,10 @@ final class WorkQueue {
         List<Work> taken = waiting;
         waiting = new ArrayList<>();
         return taken;
+    }
+
+    synchronized long draftsSoFar() {
+        return drafts;
     }
 
     synchronized long unsavedBytes() {

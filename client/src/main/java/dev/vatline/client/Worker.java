@@ -43,6 +43,11 @@ public final class Worker {
             return 0;
         }
 
+        /** Has its report sent, once that would overtake none of the requests that it made. */
+        default void afterItsRequests(Runnable report) {
+            report.run();
+        }
+
         /** The service has its report, or never will. */
         default void forget() {}
     }
@@ -309,8 +314,10 @@ public final class Worker {
                 var report = AttemptReport.of(number, outcome, references, isFinal, session.scope.intake);
                 session.onLoop(() -> {
                     timeout.timer.cancel();
-                    unsent.add(report);
-                    exchangeIfDue();
+                    Objects.requireNonNull(taken.get(number)).attempt.afterItsRequests(() -> {
+                        unsent.add(report);
+                        exchangeIfDue();
+                    });
                 });
             }
         };
