@@ -49,7 +49,7 @@ public record ClockReport(boolean isAgreed, boolean lacksWitness, long errorMill
             troubles.add("has a clock that is " + ClusterTime.showError(errorMillis));
         }
         if (lacksWitness) {
-            troubles.add("has no other node to confirm the time, so vats that use now() or set timers wait");
+            troubles.add("reaches too few other nodes to confirm the time, so vats that use now() or set timers wait");
         }
         return troubles.toString();
     }

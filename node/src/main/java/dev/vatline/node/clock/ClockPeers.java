@@ -3,6 +3,7 @@ package dev.vatline.node.clock;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,10 @@ final class ClockPeers {
     private final Set<Integer> otherZones;
     private final Set<Integer> neighbours;
     private final Set<Integer> jury;
+
+    /** The jurors that are not leaving the cluster. A dead node that is being replaced would otherwise count twice. */
+    private final Set<Integer> lastingJury;
+
     private final Map<String, Set<Integer>> jurorsByRegion = new TreeMap<>();
     private final boolean isPioneer;
 
@@ -67,6 +72,8 @@ final class ClockPeers {
                 others.stream().sorted(Comparator.comparing(Member::place)).toList();
         int jurors = Math.min(others.size(), MOST_JURORS);
         jury = idsOf(IntStream.range(0, jurors).mapToObj(seat -> byPlace.get(seat * others.size() / jurors)));
+        lastingJury =
+                idsOf(others.stream().filter(node -> jury.contains(node.id()) && node.standing() == Standing.ACTIVE));
         jurorsByRegion.put(own.region(), new TreeSet<>());
         for (int juror : jury) {
             jurorsByRegion
@@ -122,9 +129,13 @@ final class ClockPeers {
         return region.containsAll(peers);
     }
 
-    /** Whether these and this node are most of the cluster. */
+    /** Whether these and this node are most of the cluster, as it is or as it will be. */
     boolean speakForCluster(Set<Integer> peers) {
-        return peers.stream().filter(jury::contains).count() + 1 >= majority();
+        return areMostOf(jury, peers) || (lastingJury.size() >= LEAST_PEERS && areMostOf(lastingJury, peers));
+    }
+
+    private static boolean areMostOf(Set<Integer> jurors, Set<Integer> peers) {
+        return 2 * (peers.stream().filter(jurors::contains).count() + 1) > jurors.size() + 1;
     }
 
     /** Whether these and this node are enough while no other is known to disagree. */

@@ -283,7 +283,8 @@ class ClocksTest {
         assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(3));
         assertThat(time.isSettled()).isFalse();
         assertThat(health().problems())
-                .contains("east-0 has no other node to confirm the time, so vats that use now() or set timers wait");
+                .contains(
+                        "east-0 reaches too few other nodes to confirm the time, so vats that use now() or set timers wait");
 
         Instant healed = world.now();
         world.node("east-2").restart();

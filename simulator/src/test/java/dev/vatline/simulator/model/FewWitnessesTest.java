@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -97,6 +101,18 @@ class FewWitnessesTest {
         assertTellsTheTimeWhileCutOff();
     }
 
+    @Test
+    void twoNodesOfThreeTellTheTimeWhileTheThirdsReplacementHasYetToStart() {
+        start(World.plan().regions("east"), 3);
+        world.node("east-2").crash();
+        world.run(MINUTE);
+        world.startNode("east-3", "east").crash();
+        var replace = new Amendment.Replace("east-2", "east-3", Host.addressOf("east-3"));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(replace))).expect(AdminReply.Done.class);
+
+        assertTellsTheTimeWhileCutOff();
+    }
+
     private void assertTellsTheTimeWhileCutOff() {
         var _ = world.isolate("east");
         world.run(Duration.ofSeconds(5));
@@ -110,7 +126,11 @@ class FewWitnessesTest {
     }
 
     private void start(Plan plan) {
-        world = plan.replicas(1).start();
+        start(plan, 1);
+    }
+
+    private void start(Plan plan, int replicas) {
+        world = plan.replicas(replicas).start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
         desk = client.await(
