@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Replies(
         Store store,
         Links links,
+        Exports exports,
         Handles handles,
         CLists clists,
         LateCharges lateCharges,
@@ -48,7 +50,9 @@ public record Replies(
     public void reject(Call call, Outcome.Failure cause) {
         transit.discard(call.steps());
         credit(call.context().charge());
-        fail(call.reply(), cause.asNotRun());
+        Export target = Names.isPromise(call.target()) ? null : exports.find(call.target());
+        boolean mayHaveRun = target != null && RestoredSessions.has(store, target.vat);
+        fail(call.reply(), mayHaveRun ? cause.asUnknown() : cause.asNotRun());
     }
 
     /** Lets a call's source know, in good time, that it is no longer under way. */

@@ -7,6 +7,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -73,10 +74,9 @@ public final class OpenCalls {
     /** @param firstId the id of a retried call's first attempt */
     void add(Session session, Call call, @Nullable CallId firstId) {
         long id = nextId(session);
-        calls.add(
-                session.id,
-                id,
-                new Row(call, firstId == null ? new CallId(idPrefix, id) : firstId, store.timeMillis()));
+        // The id that its sender saved outlasts a restore.
+        CallId known = firstId == null ? call.context().id() : firstId;
+        calls.add(session.id, id, new Row(call, known == null ? new CallId(idPrefix, id) : known, store.timeMillis()));
         protocol.exports.hold(call.target(), 1);
         protocol.clists.mention(session.id, message(call).references());
         if (session.openCalls++ == session.deliveredCalls + session.passedOverCalls
@@ -142,9 +142,9 @@ public final class OpenCalls {
             return;
         }
         Call call = row.call;
-        Outcome outcome = id <= session.lastGivenEarlier
-                        && answer instanceof Outcome.Failure refusal
+        Outcome outcome = answer instanceof Outcome.Failure refusal
                         && refusal.certainty() == Outcome.Certainty.NOT_RUN
+                        && (id <= session.lastGivenEarlier || RestoredSessions.has(store, session.id))
                 ? refusal.asUnknown()
                 : answer;
         session.openCalls--;

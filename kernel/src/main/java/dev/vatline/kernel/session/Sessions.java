@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
@@ -128,6 +129,7 @@ public final class Sessions {
     void leaveAll() {
         for (Key key : sessions.allKeys()) {
             Session session = edit(key.major());
+            RestoredSessions.mark(store, session.id);
             if (session.hasIncarnation) {
                 leave(session);
             }

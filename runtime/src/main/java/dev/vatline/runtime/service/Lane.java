@@ -43,8 +43,9 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         }
         Deferred<Object> answer = newPromise();
         renew(service);
-        if (ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
-            CallId id = scope.delivery().callId();
+        CallId id = scope.delivery().callId();
+        // An id shows that the version has been raised, which a restored node may have yet to hear.
+        if (id != null || ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
             UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
             service.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
         } else {

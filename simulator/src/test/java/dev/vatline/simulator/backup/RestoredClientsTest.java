@@ -1,0 +1,120 @@
+package dev.vatline.simulator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A call to a client waits in a promise at the backup, and the old cluster then delivers it. */
+class RestoredClientsTest {
+    interface Payer extends Remote {
+        Promise<Void> pay();
+    }
+
+    interface Gate extends Remote {
+        /** Lets the call go, and tells the certainty of its failure. */
+        Promise<String> open();
+    }
+
+    interface GateSteps {
+        Promise<String> tell();
+    }
+
+    static final class GatedCaller extends Durable<GateSteps> implements Gate, GateSteps {
+        private final Deferred<Payer> target = newPromise();
+        private final Promise<Void> result = target.promise().as(Payer.class).pay();
+        private final Payer payer;
+
+        GatedCaller(Payer payer) {
+            this.payer = payer;
+        }
+
+        @Override
+        public Promise<String> open() {
+            target.resolver().resolve(payer);
+            return after(result).tell();
+        }
+
+        @Override
+        public Promise<String> tell() {
+            return Promise.of(
+                    result.failure().map(failure -> failure.certainty().name()).orElse("none"));
+        }
+    }
+
+    private final List<UUID> payments = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void itComesAgainWithTheSameId() {
+        assertKeepsItsId(5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a call of version 4 has no room for an id", withExceptions = AssertionError.class)
+    void soDoesOneThatWasSentBeforeTheVersionWasRaised() {
+        assertKeepsItsId(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ifItsObjectIsGoneItIsNotSaidNotToHaveRun(boolean isNamed) {
+        World world = World.plan().regions("east").start();
+        Client client = isNamed ? named(world) : world.client("east");
+        World restored = payAndRestore(world, client, client.export(Payer.class, payer(client)));
+
+        Client next = restored.client("east");
+        assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
+    }
+
+    private void assertKeepsItsId(int version) {
+        World world = World.plan().regions("east").clusterVersion(version).start();
+        Client client = named(world);
+        Client next = named(payAndRestore(world, client, client.publish("payer", Payer.class, payer(client))));
+        var _ = next.publish("payer", Payer.class, payer(next));
+
+        assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("none");
+        assertThat(payments).hasSize(2).containsOnly(payments.getFirst());
+    }
+
+    private World payAndRestore(World world, Client client, Payer payer) {
+        Gate gate = client.await(client.create("gate", Gate.class, Blueprint.of(GatedCaller.class, payer)));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(5))));
+        world.run(Duration.ofSeconds(5));
+        Restore backup = Backups.take(world, folder);
+        client.await(gate.open());
+        return World.plan().seed(2).regions("east").restoring(backup).start();
+    }
+
+    private Payer payer(Client client) {
+        return () -> {
+            payments.add(client.callId());
+            return Promise.done();
+        };
+    }
+
+    private static Client named(World world) {
+        return world.clientProcess("bank", "east", options -> options.named("bank"))
+                .client();
+    }
+}
