@@ -6,6 +6,6 @@ Found by: an independent test of the kernel, on real nodes.
 
 **Cause.** All who waited were given the same room.
 
-**Fix.** A vat gives room to one promise, runs its step, and looks again. That goes through its notices, which take turns with its mail. Through the inbox, a busy vat would have served one producer for each pass over its whole backlog. Nothing new is stored: a new leader learns of the room from the connection's alarm.
+**Fix.** A vat gives room to one promise, runs its step, and looks again. That goes through its notices, which take turns with its mail. Through the inbox, a busy vat would have served one producer for each pass over its whole backlog. The first version remembered its offers in memory, and `RandomRunsTest` showed that a kernel then depended on its cache. Now the notice is all the state.
 
 **Test.** `RoomTest.manyProducers*`, `thoseWhoWait*`.

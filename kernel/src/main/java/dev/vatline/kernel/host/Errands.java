@@ -11,35 +11,43 @@ import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
 
 /**
- * What the kernel does for a vat between its turns, at a notice that has the vat's own id. Nothing else is stored, so whoever
- * {@linkplain Vats#startErrands starts} one must ask again if a new leader has forgotten it.
+ * What the kernel does for a vat between its turns. A notice with the vat's own id has it weighed, and one with a kernel's system vat
+ * offers room on its connection to that kernel. A leader of release 0.4.0 passes over both.
  */
 public record Errands(Vats vats, Heap heap, Continuations continuations, Pacing pacing, Protocol protocol) {
-    void run(Vat vat) {
-        boolean hasRowsLeft = heap.weighSome(vat.id);
-        if (giveRoom(vat) || hasRowsLeft) {
-            vats.startErrands(vat);
+    static boolean isErrand(Vat vat, long notice) {
+        return notice == vat.id || Names.isSystemVat(notice);
+    }
+
+    /** Acts on the vat's first notice, and takes it. */
+    void run(Vat vat, long notice) {
+        long promise = Names.isSystemVat(notice) ? giveRoom(vat, Names.maker(notice)) : Names.NONE;
+        if (promise == Names.NONE) {
+            vats.notices.pop(vat.id, vat.notices);
+        } else {
+            // Its step comes next, before anything else can use the room.
+            vats.notices.replace(vat.id, vat.notices.head(), _ -> promise);
+        }
+        if (promise != Names.NONE || (notice == vat.id && heap.weighSome(vat.id))) {
+            vats.startErrand(vat, notice);
         }
     }
 
-    /** One producer has its step before the next is given room, since its batch may use all that there is. */
-    private boolean giveRoom(Vat vat) {
-        Continuation last = continuations.peek(vat.id, vat.stepWithRoom);
-        if (vat.connectionsWithRoom.isEmpty() || (last != null && pacing.isPaced(vat.id, last.object))) {
-            return false;
-        }
-        vat.stepWithRoom = Names.NONE;
-        int connection = vat.connectionsWithRoom.removeFirst();
-        vat.promiseWithRoom = protocol.connections.giveRoomToOne(vat.id, connection);
-        if (vat.promiseWithRoom == Names.NONE) {
-            return !vat.connectionsWithRoom.isEmpty();
-        }
-        vat.connectionsWithRoom.add(connection);
-        // The promise's own answer would wait behind all of the vat's mail, and so would each later producer.
-        Entry entry = protocol.clists.peek(vat.id, vat.promiseWithRoom);
+    private long giveRoom(Vat vat, int connection) {
+        long promise =
+                protocol.connections.giveRoomToOne(vat.id, connection, next -> !wouldQueue(vat, connection, next));
+        Entry entry = promise == Names.NONE ? null : protocol.clists.peek(vat.id, promise);
+        // The promise's own answer would wait behind all of the vat's mail.
         if (entry != null && !entry.waiters().isEmpty()) {
-            protocol.shortening.settleRoom(vat.id, vat.promiseWithRoom);
+            protocol.shortening.settleRoom(vat.id, promise);
         }
-        return true;
+        return promise;
+    }
+
+    private boolean wouldQueue(Vat vat, int connection, long promise) {
+        Entry entry = protocol.clists.peek(vat.id, promise);
+        Entry.Waiter waiter = entry == null ? null : entry.waiters().first();
+        Continuation step = waiter == null ? null : continuations.peek(vat.id, waiter.continuation());
+        return step != null && pacing.hasStepsWaitingFor(vat.id, step.object, connection);
     }
 }

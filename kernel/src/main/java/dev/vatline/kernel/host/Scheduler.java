@@ -148,11 +148,13 @@ public record Scheduler(
             settled(vat, name);
             return;
         }
+        if (Errands.isErrand(vat, name)) {
+            errands.run(vat, name);
+            return;
+        }
         vats.notices.pop(vat.id, vat.notices);
         if (Names.kind(name) == Names.Kind.OBJECT) {
             catchUp(vat, name);
-        } else if (name == vat.id) {
-            errands.run(vat);
         } else {
             resume(vat, name, true);
         }
@@ -178,9 +180,6 @@ public record Scheduler(
                 sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
             }
         } else {
-            if (promise == vat.promiseWithRoom && ready != Names.NONE) {
-                vat.stepWithRoom = ready;
-            }
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
             resume(vat, ready, !leadsHere);
@@ -225,11 +224,7 @@ public record Scheduler(
             return;
         }
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
-            long step = pacing.continuations.pop(object, pace.continuations);
-            resume(vat, step, false);
-            if (step == vat.stepWithRoom) {
-                vats.startErrands(vat);
-            }
+            resume(vat, pacing.continuations.pop(object, pace.continuations), false);
         } else if (!parking.putsOff(vat, pacing.calls.get(object, pace.calls.head()))) {
             Call call = pacing.calls.pop(object, pace.calls);
             deliver(vat, call);

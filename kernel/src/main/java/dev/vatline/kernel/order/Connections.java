@@ -353,13 +353,16 @@ public final class Connections {
     }
 
     /** Resolves a connection's oldest wait for room, and returns its promise. That is {@link Names#NONE} if there is no wait, or no room. */
-    public long giveRoomToOne(long vat, int connection) {
+    public long giveRoomToOne(long vat, int connection, LongPredicate canUseIt) {
         Connection row = connections.edit(vat, connection);
         if (row == null || row.isCut || row.wantingRoom.isEmpty() || !hasRoom(connection, row)) {
             return Names.NONE;
         }
-        long promise = Objects.requireNonNull(waiters.pop(row.wantingRoom));
-        giveRoom(promise);
+        long promise = waiters.oldest(row.wantingRoom);
+        if (!canUseIt.test(promise)) {
+            return Names.NONE;
+        }
+        giveRoom(Objects.requireNonNull(waiters.pop(row.wantingRoom)));
         return promise;
     }
 
@@ -524,7 +527,8 @@ public final class Connections {
             giveRoom(Objects.requireNonNull(waiters.pop(row.wantingRoom)));
         }
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
-        // A credit comes when the count falls, but nothing comes when the link clears. A new leader knows of no offer.
+        // A credit comes when the count falls, but nothing comes when the link clears. Nor when an offer is turned
+        // down.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
         boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isWorthKeeping(store.timeMillis());
         if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {

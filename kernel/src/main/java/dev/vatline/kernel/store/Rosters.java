@@ -87,7 +87,12 @@ public final class Rosters<V> {
 
     /** Removes the member that has waited longest. */
     public @Nullable V pop(Roster<V> roster) {
-        return remove(roster, roster.first != null ? nameOf.applyAsLong(roster.first) : roster.head);
+        return remove(roster, oldest(roster));
+    }
+
+    /** The name of that member. */
+    public long oldest(Roster<V> roster) {
+        return roster.first != null ? nameOf.applyAsLong(roster.first) : roster.head;
     }
 
     public @Nullable V remove(Roster<V> roster, long name) {

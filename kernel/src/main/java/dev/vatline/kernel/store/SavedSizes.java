@@ -86,15 +86,13 @@ public final class SavedSizes {
                 + itemBytes * (saved.objects + saved.tableRows + saved.references + saved.continuations);
     }
 
-    /** Returns whether a vat's weighing is now under way. Version 4 could not store its result. */
+    /** Returns false if a vat has been weighed, or is being. Version 4 could not store the result. */
     public boolean startWeighing(long vat) {
         Counts counts = counters.peek(vat);
-        if (store.version() < Versions.SECOND || (counts != null && counts.isWeighed)) {
+        if (store.version() < Versions.SECOND || (counts != null && (counts.isWeighed || counts.weighing != null))) {
             return false;
         }
-        if (counts == null || counts.weighing == null) {
-            counters.edit(vat).weighing = new Weighing();
-        }
+        counters.edit(vat).weighing = new Weighing();
         return true;
     }
 

@@ -115,7 +115,16 @@ public final class Pacing {
         vat.pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
     }
 
-    public boolean isPaced(long vat, long object) {
+    /** Whether some of an object's steps wait until it has paid for what it sent on a connection. */
+    public boolean hasStepsWaitingFor(long vat, long object, int connection) {
+        Pace pace = paces.peek(vat, object);
+        return pace != null
+                && !pace.continuations.isEmpty()
+                && !pace.debt.isPaid()
+                && pace.debt.connection() == connection;
+    }
+
+    boolean isPaced(long vat, long object) {
         return paces.peek(vat, object) != null;
     }
 

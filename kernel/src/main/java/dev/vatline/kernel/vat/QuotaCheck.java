@@ -66,7 +66,7 @@ record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continua
         }
         long quotaBytes = surroundings.quotaBytes(vat.name);
         if (quotaBytes != Long.MAX_VALUE && sizes.startWeighing(vat.id) && heap.weighSome(vat.id)) {
-            vats.startErrands(vat);
+            vats.startErrand(vat, vat.id);
         }
         quotaBytes = Math.max(quotaBytes, Surroundings.LEAST_QUOTA_BYTES);
         savedBytes = sizes.weight(vat.id, Growth.ITEM_BYTES);

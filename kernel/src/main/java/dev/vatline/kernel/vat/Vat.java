@@ -6,8 +6,6 @@ import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Surroundings;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
@@ -46,17 +44,6 @@ public final class Vat {
 
     /** How large it may be before {@link QuotaCheck} looks its quota up again. It is not stored. */
     long clearedBytes = Surroundings.LEAST_QUOTA_BYTES;
-
-    /** The index of the notice for its errands. Neither this nor the three that follow are stored. */
-    long errandsIndex;
-
-    /** Those that have room, and promises that wait for it. They take turns. */
-    public final SequencedSet<Integer> connectionsWithRoom = new LinkedHashSet<>();
-
-    /** The promise that was last given room, and the step that this made ready. */
-    public long promiseWithRoom;
-
-    public long stepWithRoom;
 
     TimeWaits.@Nullable Cover timeCover;
 

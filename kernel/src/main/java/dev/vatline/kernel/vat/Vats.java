@@ -200,17 +200,14 @@ public final class Vats implements Mailboxes {
         if (vat == null || vat.isEnding || vat.isSession) {
             return false;
         }
-        vat.connectionsWithRoom.add(connection);
-        startErrands(vat);
+        startErrand(vat, Names.systemVat(connection));
         return true;
     }
 
-    /** Gives a vat a notice with its own id, unless it has one. A leader of release 0.4.0 passes over it. */
-    public void startErrands(Vat vat) {
-        long index = vat.errandsIndex;
-        if (index < vat.notices.head() || index >= vat.notices.tail() || notices.get(vat.id, index) != vat.id) {
-            vat.errandsIndex = vat.notices.tail();
-            notice(vat.id, vat.id);
+    /** Gives a vat the notice of an errand, unless that is its last already. */
+    public void startErrand(Vat vat, long notice) {
+        if (vat.notices.isEmpty() || notices.get(vat.id, vat.notices.tail() - 1) != notice) {
+            notice(vat.id, notice);
         }
     }
 
