@@ -16,6 +16,7 @@ lock                      held while a node runs
 owner                     the node and cluster that the folder belongs to
 charter, begun            its copy of the map, and the kernels that have begun
 echoes                    with one keeper, how far the kernels on its node had come
+folder-id                 its random id, and whether the map has accepted that
 trial-PROCESS/            a trial checkpoint, for a moment at each start
 restored, restored-peers  marks of a restored cluster
 replica-GROUP/

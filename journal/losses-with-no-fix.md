@@ -11,7 +11,7 @@ The pairs hold only while the other promises stand, and each section says what t
 The kernel must serve after the first, and must not after the second. A third replica that was cut off all the while sees the same in both.
 Only [a witness of every commit](bugs/folders-that-are-moments-old.md) could tell, and that is one more replica.
 
-This does not excuse giving out the same `uniqueId()`s again. Skipping ahead is harmless in both histories, so that part can be fixed.
+This does not excuse giving out the same `uniqueId()`s again. Skipping ahead is harmless in both histories, so [kernels do that](bugs/ids-came-again-from-old-folders.md).
 
 ## Two lost disks of three
 
@@ -35,6 +35,35 @@ The west is cut off, confirms a call, and is destroyed.
 The east must pay in the first and not in the second, and has had no packet in either. The only way out is to confirm nothing until another region has it, which is the placement `spread`.
 For a lone replica, read "its disk" for "the west". Backups that are taken more often would shorten the loss, and cannot end it.
 
+## An override of a node that nothing reaches
+
+A replica waits for node A, which answers neither the command nor any node. The operator overrides it.
+
+1. A has burnt.
+2. A is cut off, with the only copy of a call, or with an operator of its own who overrides the other side.
+
+The override exists for the first, and loses calls in the second. A lease from the map would stop A's side, but every kernel would then stop with the map, and A's only copy would be lost all the same.
+The command [refuses if anything that it asks can reach A](bugs/override-ignored-who-reached-a-node.md).
+
+## Founding on nodes that have lost everything
+
+Every founder starts on an empty folder with its first configuration, and gets `init` with the first token, from a machine that has never seen the cluster.
+
+1. The cluster is new.
+2. It has run, and perhaps revoked that token, and no volume is mounted.
+
+It must be founded in the first, and not in the second. [A note on the operator's machine](bugs/init-founded-a-cluster-twice.md) parts them where there is one. A secret for `init` alone would keep the revoked token out,
+but would be just as impossible to revoke, and every installation would need another step. That was not built.
+
+## A move whose target restarts as it ends
+
+The target's word that it has the kernel is on its way to the map.
+
+1. The target goes on running.
+2. It restarts without its volume.
+
+The map must end the move in the first, and has had the same packets in the second. Another round only makes another packet the last. Nothing is lost: the copy is on the volume, and the kernel waits until that is mounted.
+
 ## Two restores of one backup
 
 1. A backup is restored at noon.
@@ -56,4 +85,4 @@ Both saved the same name. One program can have both lines, and nothing saved say
 
 ## Tests
 
-`LostCommitsTest` has the first three, `TwinRestoresTest.theirUniqueIdsDiffer` the fourth, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
+`LostCommitsTest` has the first four, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.

@@ -7,8 +7,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Workers | An answer does not wait for a `once` that its method sent, and that is still held for a promise. A crash could lose that call. |
-| Old folders | A proof from a newer map covers only the kernels that it places on a node. So it could clear an old folder's lone replica that has since moved away, until that map arrives. |
-| Lost maps | A node may return with the files of a lost kernel whose number is in use again, or with a map that had raised the cluster's version. |
 | Keys | Fingerprints ignore the order of a map's entries, which a vat can see. |
 
 ## Could stop, wait or leak

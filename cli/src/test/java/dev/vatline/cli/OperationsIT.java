@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.Ports;
 import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
@@ -89,6 +90,18 @@ class OperationsIT {
         }
         assertThatThrownBy(() -> connect("teller.token")).hasMessageContaining("token");
         assertSecretsAreKept();
+        startOver();
+    }
+
+    /** To the nodes, this is the same as a start with no volume mounted. */
+    private void startOver() throws Exception {
+        killNodes();
+        for (String name : FOUNDERS) {
+            Folders.delete(folder.resolve("data-" + name));
+            start(name);
+        }
+        assertThat(attempt("init").output).contains("has been founded before", "mount their volumes");
+        assertThat(operate("init", "--again")).contains("Founded the cluster");
     }
 
     private void found() throws Exception {

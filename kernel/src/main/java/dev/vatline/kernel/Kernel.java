@@ -56,8 +56,9 @@ public interface Kernel {
      * has had no frame from those, before it takes a new one from this leader or a later one.
      *
      * @param isOverriddenSince is asked about the last term in which the rows changed. If so, ids skip past those of lost commits.
+     * @param isRestartedSince is asked the same. If so, the folders may have gone back by moments, and ids skip less far.
      */
-    void lead(int term, IntPredicate isOverriddenSince);
+    void lead(int term, IntPredicate isOverriddenSince, IntPredicate isRestartedSince);
 
     /** Starts a client's connection. Its number must be higher than that of every earlier one. */
     default void clientConnected(long connection, Principal principal) {

@@ -135,9 +135,11 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void lead(int term, IntPredicate isOverriddenSince) {
+    public void lead(int term, IntPredicate isOverriddenSince, IntPredicate isRestartedSince) {
         if (isOverriddenSince.test(protocol.links.lastTerm())) {
             Restored.skipOverridden(store);
+        } else if (isRestartedSince.test(protocol.links.lastTerm())) {
+            Restored.skipUnwitnessed(store);
         }
         protocol.links.lead(term);
     }

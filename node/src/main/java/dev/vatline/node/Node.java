@@ -30,6 +30,7 @@ import dev.vatline.node.map.Denials;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.map.MapSync;
+import dev.vatline.node.map.OwnFolder;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.node.peer.ControlPath;
 import dev.vatline.node.peer.Incarnations;
@@ -118,7 +119,8 @@ public final class Node implements Acceptor {
         load = new LoadMonitor(machine, shards, tuning.balances());
         self.setDefaultQuota(load::defaultQuotaBytes);
         PeerRouter peers = shards.first().peers;
-        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning, new FromMap());
+        var folder = new OwnFolder(firstLoop, machine.storage(), machine.seed());
+        map = new MapSync(firstLoop, self, machine.storage(), pasts, folder, peers, tuning, new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
@@ -274,7 +276,7 @@ public final class Node implements Acceptor {
         firstLoop.execute(() -> map.whenRemoved(task));
     }
 
-    /** Tells {@code stop} why, on any loop, once another process has been given this node's name. This one must then end. */
+    /** Tells {@code stop} why, on any loop, once this process has lost its node's name or number. It must then end. */
     public void whenDisplaced(Consumer<String> stop) {
         control.incarnations().whenDisplaced(stop);
     }
@@ -369,12 +371,22 @@ public final class Node implements Acceptor {
         public boolean mayFound(Charter charter, int group) {
             return map.mayFound(charter, group);
         }
+
+        @Override
+        public boolean mayOpen(Seat seat) {
+            return map.mayOpen(seat);
+        }
     }
 
     private final class FromMap implements MapSync.Listener {
         @Override
         public void charterChanged() {
             shards.tell(NodeLoop::charterChanged);
+        }
+
+        @Override
+        public void forgotten(String reason) {
+            control.incarnations().oust(reason);
         }
 
         @Override

@@ -37,6 +37,7 @@ import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +75,8 @@ final class NodeLoop implements PeerRouter.Listener {
         void amend(Amendment amendment, Runnable then);
 
         boolean mayFound(Charter charter, int group);
+
+        boolean mayOpen(ClusterMap.Seat seat);
     }
 
     final Loop loop;
@@ -112,7 +115,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 loop, number, self, control.incarnations(), machine.dialer(), options, seeds.split(), this);
         IntPredicate hasGroup = group -> Charter.loopOf(group, machine.loops().size()) == number;
         control.watch(peers.channels(), hasGroup);
-        replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, (group, reopen) -> {
+        replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, outlet::mayOpen, (group, reopen) -> {
             LogTransport transport = peers.transportFor(group, control);
             Replica.Identity identity =
                     new Replica.Identity(group, self.id(), self.charter().firstMembers(group), seeds.nextLong());
@@ -213,7 +216,8 @@ final class NodeLoop implements PeerRouter.Listener {
                         replicas.all().stream()
                                 .mapToInt(ReplicaHost::migratedVersion)
                                 .reduce(newest, Math::min)),
-                skippedSearch);
+                skippedSearch,
+                Optional.ofNullable(keeper).map(MapLeader::nodesOnNewFolders));
     }
 
     /** An order for a kernel that no longer runs here is dropped, and the map's leader gives another. */

@@ -30,6 +30,7 @@ final class Placements implements Setting {
 
         crew.place("spread", 3, Fault.suddenKill(cluster, eu.get(0)).and(Fault.of(cluster, "partition asia")));
         faults.during("destroy asia", () -> RegionDrills.expectService(stage, IntStream.range(0, cluster.kernels())));
+        cluster.launcher.run("nodes", "accept", "asia-1", "asia-2", "asia-3");
         crew.add(
                 cluster.prepare("us-4", "us"),
                 Fault.suddenKill(cluster, us.get(0)).and(Fault.of(cluster, "pause " + eu.get(1))));

@@ -21,7 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline nodes}. */
-@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster, and give them zones.")
+@Command(
+        name = "nodes",
+        description =
+                "Add, drain and replace the nodes of a running cluster, give them zones, and accept their new disks.")
 public final class NodesCommand {
     private static final int STILL_UNDER_WAY = 3;
 
@@ -107,6 +110,25 @@ public final class NodesCommand {
         return change.watch(
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
+    }
+
+    @Command(
+            name = "accept",
+            description = {
+                "Take a running node's new data folder for its own, after its disk was replaced.",
+                "",
+                "Its replicas refill without this, but no kernel moves most of its replicas onto such folders. First make sure that its"
+                        + " volume is mounted: mounting it later would hide what has moved there."
+            })
+    int accept(
+            @Parameters(arity = "1..*", paramLabel = "NAME", description = "As `vatline status` names it.")
+                    List<String> names,
+            @Mixin Operator operator) {
+        for (String name : names) {
+            operator.amend(new Amendment.Accept(name));
+            System.out.println("The data folder of " + name + " is accepted.");
+        }
+        return 0;
     }
 
     @Command(name = "zone", description = "Put nodes in zones, and move apart the replicas that then share one.")

@@ -1,7 +1,6 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Charter;
 import java.time.Duration;
@@ -11,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +25,8 @@ import picocli.CommandLine.Parameters;
             "",
             "A replica that restarts cannot tell whether its disk has gone back in time, so it waits to hear from"
                     + " both of its peers. If you can bring the missing node back, even with an empty disk, do that."
-                    + " Otherwise make sure that it is stopped: the replicas that answer go on without it.",
+                    + " Otherwise make sure that it is stopped: the replicas that answer go on without it."
+                    + " It refuses if that node answers this command, or another node.",
             "",
             "A kernel whose only replica restarts, or most of whose replicas do, also waits for the map. Override"
                     + " that only if you know that its folders are the latest.",
@@ -61,18 +61,17 @@ public final class OverrideCommand implements Callable<Integer> {
             throw new IllegalArgumentException("if the waiting replica's disk is old or empty, this loses saved calls."
                     + " Read `vatline override --help`, and then add --accept-risk");
         }
-        override(numbers, request -> operator.client().ask(request).join(), operator::await, System.out::println);
+        override(numbers, group -> operator.client().override(group).join(), operator::await, System.out::println);
         return 0;
     }
 
     /** Tries every group, and throws unless all of them then serve. */
-    static void override(
-            List<Integer> groups, Function<AdminRequest, AdminReply> ask, StatusWait status, Consumer<String> out)
+    static void override(List<Integer> groups, IntFunction<AdminReply> ask, StatusWait status, Consumer<String> out)
             throws InterruptedException {
         Map<Integer, String> refusals = new HashMap<>();
         for (int group : groups) {
             try {
-                ask.apply(new AdminRequest.OverrideGate(group)).expect(AdminReply.Done.class);
+                ask.apply(group).expect(AdminReply.Done.class);
             } catch (IllegalStateException refused) {
                 refusals.put(group, String.valueOf(refused.getMessage()));
             }

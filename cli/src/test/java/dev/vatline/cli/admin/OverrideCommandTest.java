@@ -11,7 +11,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,10 +29,10 @@ class OverrideCommandTest {
 
     @Test
     void itCanBeRepeatedAfterAnInterruption() throws InterruptedException {
-        override(List.of(Charter.KEEPERS), this::ask);
+        override(List.of(Charter.KEEPERS), this::askToOverride);
         said.clear();
 
-        override(List.of(Charter.KEEPERS, 0, 1), this::ask);
+        override(List.of(Charter.KEEPERS, 0, 1), this::askToOverride);
 
         assertThat(said)
                 .containsExactly(
@@ -41,7 +41,7 @@ class OverrideCommandTest {
 
     @Test
     void aRefusalIsReportedOnceTheRestHaveBeenTried() {
-        assertThatThrownBy(() -> override(List.of(7, Charter.KEEPERS), this::ask))
+        assertThatThrownBy(() -> override(List.of(7, Charter.KEEPERS), this::askToOverride))
                 .hasMessageContaining("there is no kernel 7");
 
         assertThat(said).containsExactly("No longer waiting: the map.");
@@ -55,12 +55,16 @@ class OverrideCommandTest {
         assertThat(said).isEmpty();
     }
 
-    private void override(List<Integer> groups, Function<AdminRequest, AdminReply> ask) throws InterruptedException {
+    private void override(List<Integer> groups, IntFunction<AdminReply> ask) throws InterruptedException {
         OverrideCommand.StatusWait wait = (_, limit) -> {
             world.run(limit);
             return ask(new AdminRequest.Status()).expect(AdminReply.Reports.class);
         };
         OverrideCommand.override(groups, ask, wait, said::add);
+    }
+
+    private AdminReply askToOverride(int group) {
+        return world.await(world.operator("east").override(group));
     }
 
     private AdminReply ask(AdminRequest request) {

@@ -123,6 +123,7 @@ final class MadeUpCluster {
                 new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
                 new VersionReport(Versions.FIRST, Versions.FIRST),
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -100,6 +100,7 @@ class NodeMetricsTest {
                         clock,
                         Activity.NONE,
                         new VersionReport(4, 4),
+                        Optional.empty(),
                         Optional.empty()),
                 mayName,
                 out);

@@ -10,7 +10,10 @@ public final class Restored {
     /** The share of its remaining serial numbers that a restored kernel skips: about 10^12 of them, the first time. */
     private static final int SKIPPED_SHARE = 64;
 
-    /** It also skips this many for each millisecond of the backup's age, past what an earlier restore is likely to have used. */
+    /** The share that a kernel skips when it may have lost seconds: about 10^9. Ten thousand such skips leave three quarters. */
+    private static final int UNWITNESSED_SHARE = 1 << 16;
+
+    /** Either also skips this many for each millisecond, past what an earlier start from the same rows is likely to have used. */
     private static final long SKIPPED_PER_MILLI = 1 << 10;
 
     /** And this many once that has come to a quarter of what is left, which takes about 200 days. It lasts for 70 years. */
@@ -50,6 +53,14 @@ public final class Restored {
     /** Skips in the same way past the serial numbers of any commits that an override has given up. */
     public static void skipOverridden(Store store) {
         skip(store, store.foundMillis() == 0 ? startOfQuarter(store.timeMillis()) : store.foundMillis());
+    }
+
+    /** Skips past the serial numbers of commits that every folder may have lost before any witness heard of them. */
+    public static void skipUnwitnessed(Store store) {
+        long share = (Names.SERIALS - store.nextSerial()) / UNWITNESSED_SHARE;
+        if (store.foundMillis() != 0 && share > 0) {
+            store.skipSerials(share + Math.floorMod(store.timeMillis() * SKIPPED_PER_MILLI, share));
+        }
     }
 
     /** Whether no kernel has ever been sealed into these rows. */

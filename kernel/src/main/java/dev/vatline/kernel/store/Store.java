@@ -183,6 +183,11 @@ public final class Store {
         return Names.maker(name) == kernel && Names.serial(name) >= flushedSerial && Names.serial(name) < nextSerial;
     }
 
+    /** Leaves serial numbers unused. That is saved with the next change, so an idle kernel commits nothing for it. */
+    void skipSerials(long serials) {
+        nextSerial += serials;
+    }
+
     public long nextSerial() {
         return nextSerial;
     }

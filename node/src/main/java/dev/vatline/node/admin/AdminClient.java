@@ -4,6 +4,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,43 @@ public final class AdminClient implements Administration {
             loop.execute(() -> loop.schedule(CLUSTER_PAUSE_NANOS, () -> paused.complete(version)));
             return paused.thenCompose(_ -> awaitMap(version, untilMillis));
         });
+    }
+
+    /** Asks for an override, unless one of the group's nodes is silent to the cluster and answers here. */
+    public CompletableFuture<AdminReply> override(int group) {
+        return ask(new AdminRequest.Status(), Duration.ZERO)
+                .thenCompose(first -> first instanceof AdminReply.Unavailable
+                        ? ask(new AdminRequest.Status())
+                        : CompletableFuture.completedFuture(first))
+                .thenCompose(status -> status instanceof AdminReply.Reports reports
+                        ? overrideUnlessReached(group, reports)
+                        : CompletableFuture.completedFuture(status));
+    }
+
+    private CompletableFuture<AdminReply> overrideUnlessReached(int group, AdminReply.Reports reports) {
+        List<Integer> holders = Stream.concat(Stream.of(reports.keepers()), reports.map().kernels().stream())
+                .filter(seat -> seat.kernel() == group)
+                .flatMap(seat -> seat.holders().stream())
+                .toList();
+        return OverrideCheck.silent(holders, reports.nodes()).stream()
+                .map(node -> nameIfReached(reports.map().node(node)))
+                .reduce(
+                        CompletableFuture.completedFuture(Optional.empty()),
+                        (one, other) -> one.thenCombine(other, (first, second) -> first.or(() -> second)))
+                .thenCompose(reached -> reached.isEmpty()
+                        ? ask(new AdminRequest.OverrideGate(group))
+                        : CompletableFuture.completedFuture(
+                                new AdminReply.Refused(OverrideCheck.onlyCutOff(reached.get(), "this command"))));
+    }
+
+    /** Another node may have been given a dead one's address, so only its own report counts. */
+    private CompletableFuture<Optional<String>> nameIfReached(ClusterMap.Member node) {
+        var reply = new CompletableFuture<AdminReply>();
+        dial(node.address()).askOnce(new AdminRequest.Status(), reply::complete);
+        return reply.thenApply(
+                status -> status instanceof AdminReply.Reports reports && new Health(reports).node(node.id()) != null
+                        ? Optional.of(node.name())
+                        : Optional.empty());
     }
 
     /** Asks who is at an address. Empty if it is no node that waits to be added, or does not answer. */

@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -170,6 +171,9 @@ public final class AdminRouter {
                             .ifPresentOrElse(
                                     reason -> reply.accept(new AdminReply.Refused(reason)),
                                     () -> askGroup(proposal, Charter.KEEPERS, reply)));
+        } else if (amendment instanceof Amendment.Accept && self.clusterVersion() < Versions.SECOND) {
+            // That version accepts every folder, and its keepers may not know the request.
+            reply.accept(new AdminReply.Done());
         } else {
             askGroup(proposal, Charter.KEEPERS, reply);
         }
@@ -206,13 +210,31 @@ public final class AdminRouter {
 
     private void override(int group, String who, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
-        askStatus(seat == null ? List.of() : seat.holders(), status -> {
+        List<Integer> holders = seat == null ? List.of() : seat.holders();
+        askStatus(holders, status -> {
             List<NodeReport> nodes = status.nodes();
+            List<Integer> silent = OverrideCheck.silent(holders, nodes);
             var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
             OverrideCheck.objection(group, nodes, self::nameOf)
                     .ifPresentOrElse(
                             objection -> reply.accept(new AdminReply.Refused(objection)),
-                            () -> askGroup(new Signed(who, order), group, reply));
+                            () -> refuseIfHeard(silent, reply, () -> askGroup(new Signed(who, order), group, reply)));
+        });
+    }
+
+    /** Has other nodes try to reach those that are silent to this one, in turn. */
+    private void refuseIfHeard(List<Integer> silent, Consumer<AdminReply> reply, Runnable otherwise) {
+        if (silent.isEmpty()) {
+            otherwise.run();
+            return;
+        }
+        int node = silent.getFirst();
+        ask(new AdminRequest.Sound(self.id(), node), OverrideCheck.lookouts(self.map(), node, self.id()), answers -> {
+            if (answers.stream().anyMatch(AdminReply.RoundTrip.class::isInstance)) {
+                reply.accept(new AdminReply.Refused(OverrideCheck.onlyCutOff(self.nameOf(node), "other nodes")));
+            } else {
+                refuseIfHeard(silent.subList(1, silent.size()), reply, otherwise);
+            }
         });
     }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -235,6 +236,9 @@ public final class Health {
                         .formatted(node.name(), report.mapVersion(), map.version()));
             }
         }
+        if (wantsMoves()) {
+            problems.addAll(0, newFolders().toList());
+        }
         addProblems(reports.keepers(), problems);
         map.kernels().forEach(seat -> addProblems(seat, problems));
         return problems;
@@ -270,6 +274,7 @@ public final class Health {
         return Stream.of(
                         consequences().stream(),
                         fullDisks(),
+                        newFolders().filter(_ -> !wantsMoves()),
                         skippedSearches(),
                         new UpgradeProgress(reports).notice().stream(),
                         new ZoneWarnings(reports).notices().stream(),
@@ -279,6 +284,33 @@ public final class Health {
                         unanswered(Unanswered::isSlow))
                 .flatMap(Function.identity())
                 .toList();
+    }
+
+    /** Whether an operator has asked for something that a new folder may hold up. */
+    private boolean wantsMoves() {
+        return misplaced() > 0
+                || !new ZoneWarnings(reports).isSettled()
+                || map.replaced().keySet().stream().anyMatch(this::isBeingRetired)
+                || map.nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING);
+    }
+
+    /** The names of those whose data folders an operator has yet to accept. There are none while the map has no leader. */
+    public List<String> nodesOnNewFolders() {
+        Lead lead = lead(Charter.KEEPERS);
+        return Optional.ofNullable(lead == null ? null : node(lead.node))
+                .flatMap(NodeReport::newFolders)
+                .orElse(List.of())
+                .stream()
+                .map(map::nameOf)
+                .toList();
+    }
+
+    private Stream<String> newFolders() {
+        return nodesOnNewFolders().stream()
+                .map(name ->
+                        ("%1$s runs on a new data folder, which can hold up moves of replicas. If its volume is not mounted,"
+                                        + " mount that and restart it. If its disk was replaced, run `vatline nodes accept %1$s`")
+                                .formatted(name));
     }
 
     private Stream<String> skippedSearches() {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param packetsSent to other nodes, since it started
  * @param backlogs for each kernel that it leads, the few sources with the most under way
  * @param skippedSearch why its last search for cycles was not whole, if it leads the map
+ * @param newFolders the nodes whose data folders an operator has yet to accept, if it leads the map
  */
 public record NodeReport(
         int node,
@@ -32,7 +33,8 @@ public record NodeReport(
         ClockReport clock,
         Activity activity,
         VersionReport versions,
-        Optional<String> skippedSearch) {
+        Optional<String> skippedSearch,
+        Optional<List<Integer>> newFolders) {
     /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
@@ -56,6 +58,7 @@ public record NodeReport(
                 clock.plus(other.clock),
                 activity.plus(other.activity),
                 versions.plus(other.versions),
-                skippedSearch);
+                skippedSearch,
+                newFolders.or(other::newFolders));
     }
 }

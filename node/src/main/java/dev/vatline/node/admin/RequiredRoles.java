@@ -33,6 +33,7 @@ public final class RequiredRoles {
         return switch (amendment) {
             case Amendment.Add _,
                     Amendment.Zone _,
+                    Amendment.Accept _,
                     Amendment.Drain _,
                     Amendment.Replace _,
                     Amendment.Retire _,

@@ -12,6 +12,7 @@ import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One term of a leader: its rollback, when it runs ahead, and what it does about a need that is overdue or dead. */
 final class AheadTerm {
@@ -38,6 +39,9 @@ final class AheadTerm {
     private long takesFromMillis = Long.MIN_VALUE;
     private long askFromMillis = Long.MIN_VALUE;
     private long promptMillis;
+    private @Nullable AbortedBatches testimony;
+    private long toldEra;
+    private long witnessedEra;
     private boolean isOpen;
     private boolean isTicking;
     private boolean hasEnded;
@@ -105,8 +109,17 @@ final class AheadTerm {
 
     void witnessed(long ofTerm) {
         if (ofTerm == term && !hasEnded) {
+            witnessedEra = toldEra;
             useRows(rollback::witnessed);
             advance();
+        }
+    }
+
+    /** Keepers may have lost the list of aborted batches, so each era of theirs gets it until they answer. */
+    void testifyAgain(long keepersEra) {
+        if (testimony != null && !hasEnded && witnessedEra != keepersEra) {
+            toldEra = keepersEra;
+            fates.tellKeepers(new PeerMessage.Testified(Charter.KEEPERS, testimony));
         }
     }
 
@@ -158,6 +171,7 @@ final class AheadTerm {
     private void rollBack() {
         isOpen = rollback.advance();
         if (isOpen) {
+            testimony = rollback.aborted();
             host.open(finality);
         } else {
             ask(rollback.awaited());

@@ -80,6 +80,9 @@ public final class RunAhead {
         if (leading != null) {
             leading.reviewFlag();
         }
+        if (leading != null && peers.allowsEarlyPackets()) {
+            leading.testifyAgain(self.keepersEra());
+        }
     }
 
     /** Sends a packet of the batch that is being sealed, early or by a follower. Returns false if it must wait for the commit. */

@@ -94,6 +94,7 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         return switch (amendment) {
             case Amendment.Add add ->
                 List.of("node add", add.name(), "in " + add.region() + " at " + add.address() + inZone(add.zone()));
+            case Amendment.Accept it -> List.of("node accept", it.name(), "");
             case Amendment.Zone it ->
                 List.of(
                         "node zone",

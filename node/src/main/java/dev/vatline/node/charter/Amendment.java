@@ -30,6 +30,9 @@ public sealed interface Amendment {
         }
     }
 
+    /** Says that the data folder on which a node now runs is its own, as after its disk was replaced. */
+    record Accept(String name) implements Amendment {}
+
     /** Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes. */
     record Abandon(List<Integer> kernels, String region) implements Amendment {}
 

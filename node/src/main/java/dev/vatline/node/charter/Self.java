@@ -37,6 +37,7 @@ public final class Self implements Topology {
     private volatile LongSupplier clock = () -> 0;
     private volatile LongSupplier defaultQuota = () -> Long.MAX_VALUE;
     private volatile boolean areAllKeepersUp;
+    private volatile long keepersEra;
     private volatile String configuredRegion = "";
     private Consumer<String> whenUnfit = _ -> {};
 
@@ -77,6 +78,12 @@ public final class Self implements Topology {
             return false;
         }
         return true;
+    }
+
+    /** Whether a charter has this member under its number, even as one that has been removed. */
+    public boolean isListedIn(Charter charter) {
+        return id() < charter.map().nodes().size()
+                && charter.map().node(id()).name().equals(name);
     }
 
     /** Has the process end, through the same listener as {@link #requireRegion}. */
@@ -159,6 +166,15 @@ public final class Self implements Topology {
 
     public void setAllKeepersUp(boolean areUp) {
         areAllKeepersUp = areUp;
+    }
+
+    /** Changes whenever the map answers after a silence or from another term, and so may have lost commits. */
+    public long keepersEra() {
+        return keepersEra;
+    }
+
+    public void setKeepersEra(long era) {
+        keepersEra = era;
     }
 
     /** The version of the charter that it would have after a crash. */

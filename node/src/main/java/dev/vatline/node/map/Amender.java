@@ -60,6 +60,7 @@ final class Amender {
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.zone(), replace.address());
                 amender.requireEnoughZones(charter, replace.dead());
             }
+            case Amendment.Accept(String name) -> requireMember(charter, name);
             case Amendment.Issue(Token token) -> amender.tokens.issue(token);
             case Amendment.Widen widen -> amender.tokens.widen(widen.more());
             case Amendment.Revoke(String name) -> amender.tokens.revoke(name);
@@ -78,6 +79,12 @@ final class Amender {
             case Amendment.Emptied(int kernel) -> amender.retirements.close(kernel);
         }
         return amender.draft.finish();
+    }
+
+    private static void requireMember(Charter charter, String name) throws Objection {
+        if (charter.map().named(name) == null) {
+            throw new Objection("the cluster has no node named " + Labels.printable(name));
+        }
     }
 
     private void add(String name, String region, String zone, Address address) throws Objection {

@@ -28,6 +28,7 @@ final class CheckIns {
     private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
     private final Map<Integer, Integer> roomForKernels = new HashMap<>();
+    private final Set<Integer> newFolders = new HashSet<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private Set<String> presentZones = Set.of();
@@ -75,6 +76,27 @@ final class CheckIns {
     /** See {@link FolderDoubts}. */
     boolean mayHaveWrongFolder(int node) {
         return folders.isInDoubt(node, this::hasLostHistory);
+    }
+
+    void setNewFolder(int node, boolean isNew) {
+        if (isNew) {
+            newFolders.add(node);
+        } else {
+            newFolders.remove(node);
+        }
+    }
+
+    /** See {@link FolderIds}. */
+    boolean hasNewFolder(int node) {
+        return newFolders.contains(node);
+    }
+
+    /** Whether a move gives up a sound copy, and leaves most of the replicas on folders that mounting a volume may hide. */
+    boolean couldHide(ClusterMap.Seat seat) {
+        return 2 * seat.replicas().stream().filter(this::hasNewFolder).count()
+                        > seat.replicas().size()
+                && seat.leaving().stream()
+                        .anyMatch(node -> isPresent(node) && !hasNewFolder(node) && !mayHaveWrongFolder(node));
     }
 
     /** Whether a kernel's leader has just said that it refuses to serve for that reason. */

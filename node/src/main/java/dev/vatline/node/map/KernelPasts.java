@@ -120,6 +120,7 @@ public final class KernelPasts {
         progress.forEach(each -> remembered.put(each.kernel(), each));
         List<Progress> echoed = progress.stream()
                 .filter(each -> each.kind() == Progress.Kind.ECHOED)
+                .map(this::orFurtherEcho)
                 .toList();
         if (!echoed.equals(echoes)) {
             echoes = echoed;
@@ -128,6 +129,14 @@ public final class KernelPasts {
         boolean hasMore = learn(kernels);
         boolean isFirst = isProven && proofs.getAndIncrement() <= outdatedProofs.get();
         return hasMore || isFirst;
+    }
+
+    /** A keeper on an old folder may answer before it has been reminded. */
+    private Progress orFurtherEcho(Progress told) {
+        return echoes.stream()
+                .filter(known -> known.kernel() == told.kernel() && known.isFurtherThan(told))
+                .findFirst()
+                .orElse(told);
     }
 
     /** Takes a bit for each kernel that has begun, on the first loop. Returns whether any was news. */

@@ -41,6 +41,7 @@ final class ListedChanges {
         return switch (amendment) {
             case Amendment.Revoke _,
                     Amendment.Add _,
+                    Amendment.Accept _,
                     Amendment.Drain _,
                     Amendment.Replace _,
                     Amendment.Abandon _,

@@ -1,6 +1,7 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.node.admin.AdminReply;
@@ -26,9 +27,12 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,9 +44,6 @@ public final class MapLeader {
     private static final long PLAN_NANOS = 500_000_000;
 
     private static final int SUMMONS_PER_PLAN = 8;
-
-    /** How long the only keeper leads before it does without the reminders that it does not need. */
-    private static final long LATECOMERS_MILLIS = 1_500;
 
     /** What a keeper does to the cluster. */
     public interface Outlet {
@@ -76,7 +77,9 @@ public final class MapLeader {
     private final ListedChanges changes;
     private final SecondRegion secondRegion;
     private final LostVersions lost;
-    private final long sinceMillis;
+    private final FolderIds folderIds;
+    private final Set<Integer> reporters = new HashSet<>();
+    private boolean mayBeOld = true;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -87,7 +90,7 @@ public final class MapLeader {
         this.loop = loop;
         this.self = self;
         this.outlet = outlet;
-        sinceMillis = loop.steadyMillis();
+        folderIds = new FolderIds(leadership);
         moveLog = new MoveLog(leadership.rows());
         records = new KernelRecords(leadership);
         lost = new LostVersions(leadership.rows());
@@ -137,6 +140,9 @@ public final class MapLeader {
             lost.suspect();
             records.presumeBegun(latest.map().kernels().size());
             records.add(List.of(), begun);
+            if (records.isNew() && recordsFolders()) {
+                latest.keepers().replicas().forEach(folderIds::lose);
+            }
         }
     }
 
@@ -146,6 +152,7 @@ public final class MapLeader {
      * @param isFirst whether this process has known no earlier leader, so that every keeper may have started on an old folder
      */
     public void elected(int term, boolean isFirst) {
+        mayBeOld = isFirst;
         lost.elected(term, isFirst && !records.isNew());
         // A group that has been overridden at some time, and has no records, may have lost them.
         if (records.isNew() && Replica.isOverrideBetween(0, term)) {
@@ -163,6 +170,23 @@ public final class MapLeader {
         records.add(checkIn.led(), checkIn.begun());
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
         folders.compare(node, latest.map(), checkIn.led(), BitSet.valueOf(checkIn.filled()));
+        reporters.add(node);
+        if (recordsFolders()) {
+            folderIds.show(node, checkIn.folder());
+            roll.setNewFolder(node, folderIds.isNew(node));
+        }
+    }
+
+    /** See {@link FolderIds}. */
+    public List<Integer> nodesOnNewFolders() {
+        return latest.map().members().stream()
+                .map(Member::id)
+                .filter(roll::hasNewFolder)
+                .toList();
+    }
+
+    private boolean recordsFolders() {
+        return latest.clusterVersion() >= Versions.SECOND;
     }
 
     /** Runs {@code then} once all that has been reported has committed, and nobody can know of a kernel that this leader does not. */
@@ -182,7 +206,14 @@ public final class MapLeader {
             }
         }
         boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
-        return new PeerMessage.Counted(self.charter().version(), term, isProven, hasAllKeepers, records.begun(), held);
+        return new PeerMessage.Counted(
+                self.charter().version(),
+                term,
+                isProven,
+                hasAllKeepers,
+                records.begun(),
+                held,
+                reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty());
     }
 
     /** Lists vats that a kernel has given to another. */
@@ -220,8 +251,12 @@ public final class MapLeader {
             return false;
         }
         return switch (amendment) {
-            case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _, Amendment.Retire _ ->
-                roll.isComplete(latest.map());
+            case Amendment.Drain _,
+                    Amendment.Replace _,
+                    Amendment.Abandon _,
+                    Amendment.Place _,
+                    Amendment.Retire _,
+                    Amendment.Accept _ -> roll.isComplete(latest.map());
             case Amendment.Add _,
                     Amendment.Limit _,
                     Amendment.Raise _,
@@ -240,6 +275,10 @@ public final class MapLeader {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
+            if (amendment instanceof Amendment.Accept(String name) && roll.hasNewFolder(idOf(name))) {
+                // Only its entry in the audit log is part of the charter.
+                next = next.withVersion(next.version() + 1);
+            }
             // An earlier attempt may have made the change, and its asker must not be told that it was held back.
             boolean isNew = next.version() > latest.version();
             if (isNew && secondRegion.holdsBack(latest, amendment, loop.steadyMillis())) {
@@ -252,11 +291,30 @@ public final class MapLeader {
                 then.accept(new AdminReply.Unavailable(ListedChanges.FULL));
                 return;
             }
+            if (amendment instanceof Amendment.Accept(String name) && !acceptFolder(name)) {
+                then.accept(new AdminReply.Unavailable(
+                        name + " has not shown its data folder to the map. Start it, and repeat this"));
+                return;
+            }
             Charter listed = isNew ? list(next, who, amendment) : next;
             commit(listed, committed -> then.accept(confirmation(committed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
+    }
+
+    private boolean acceptFolder(String name) {
+        int node = idOf(name);
+        boolean isShown = roll.isPresent(node) && folderIds.hasShown(node);
+        if (isShown) {
+            folderIds.accept(node);
+            roll.setNewFolder(node, false);
+        }
+        return isShown;
+    }
+
+    private int idOf(String member) {
+        return Objects.requireNonNull(latest.map().named(member)).id();
     }
 
     /** Adds to the audit log, and runs {@code then} once that has committed. */
@@ -337,7 +395,7 @@ public final class MapLeader {
         boolean isComplete = roll.isComplete(self.map());
         List<Integer> nodes = unproven.keySet().stream()
                 .filter(node ->
-                        (isAlone() && node == self.id()) ? isReminded(isComplete) : isComplete || !records.isNew())
+                        (isAlone() && node == self.id() && mayBeOld) ? isReminded() : isComplete || !records.isNew())
                 .toList();
         List<Runnable> waiting =
                 nodes.stream().map(unproven::get).filter(Objects::nonNull).toList();
@@ -347,15 +405,9 @@ public final class MapLeader {
         }
     }
 
-    /** Whether half of the other nodes have checked in, and so one that knows whatever most of them were told. */
-    private boolean isReminded(boolean isComplete) {
-        if (!isComplete && (records.isNew() || loop.steadyMillis() - sinceMillis < LATECOMERS_MILLIS)) {
-            return false;
-        }
-        List<Member> others = self.map().members().stream()
-                .filter(node -> node.id() != self.id())
-                .toList();
-        return 2 * others.stream().filter(node -> roll.isPresent(node.id())).count() >= others.size();
+    /** Whether every other node has checked in. Any one of them may be the only one that was up during the last commits. */
+    private boolean isReminded() {
+        return self.map().members().stream().allMatch(node -> node.id() == self.id() || reporters.contains(node.id()));
     }
 
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */

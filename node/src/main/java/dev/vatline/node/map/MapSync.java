@@ -25,6 +25,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -70,6 +71,9 @@ public final class MapSync implements MapLeader.Outlet {
         DiskReport disk();
 
         void shed(ShedOrder order);
+
+        /** The cluster has gone on without the version that added this node, which must end. */
+        void forgotten(String reason);
     }
 
     private final Witnesses witnesses = new Witnesses();
@@ -82,12 +86,14 @@ public final class MapSync implements MapLeader.Outlet {
     private final Tuning tuning;
     private final Listener listener;
     private final KernelPasts pasts;
+    private final OwnFolder folder;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private boolean hasFile;
     private int unansweredCheckIns;
     private long heardMillis;
+    private long keepersTerm;
     private long sweptVersion;
     private long fetchedVersion;
     private long fetchAgainMillis = Long.MIN_VALUE;
@@ -103,6 +109,7 @@ public final class MapSync implements MapLeader.Outlet {
             Self self,
             Storage storage,
             KernelPasts pasts,
+            OwnFolder folder,
             PeerRouter peers,
             Tuning tuning,
             Listener listener) {
@@ -110,6 +117,7 @@ public final class MapSync implements MapLeader.Outlet {
         this.self = self;
         this.storage = storage;
         this.pasts = pasts;
+        this.folder = folder;
         this.tuning = tuning;
         this.listener = listener;
         channels = peers.channels();
@@ -122,6 +130,15 @@ public final class MapSync implements MapLeader.Outlet {
     /** Whether a group whose members have no history may be founded. Any loop may ask. */
     public boolean mayFound(Charter charter, int group) {
         return witnesses.allowFounding(charter, group) && (group == Charter.KEEPERS || isAnsweredFor(group));
+    }
+
+    /** Whether to open a replica. A kernel whose replicas all move could otherwise reach a wrong folder while the map is away. */
+    public boolean mayOpen(Seat seat) {
+        return folder.isAccepted()
+                || seat.kernel() == Charter.KEEPERS
+                || seat.leaving().size() < seat.replicas().size()
+                || seat.leaving().contains(self.id())
+                || self.clusterVersion() < Versions.SECOND;
     }
 
     private boolean isAnsweredFor(int kernel) {
@@ -218,8 +235,13 @@ public final class MapSync implements MapLeader.Outlet {
                     boolean isProven,
                     boolean hasAllKeepers,
                     byte[] begun,
-                    List<Progress> held) -> {
+                    List<Progress> held,
+                    Optional<Boolean> isFolderAccepted) -> {
                 self.setAllKeepersUp(hasAllKeepers);
+                if (term != keepersTerm || unansweredCheckIns > 1) {
+                    keepersTerm = term;
+                    self.setKeepersEra(self.keepersEra() + 1);
+                }
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
@@ -228,7 +250,10 @@ public final class MapSync implements MapLeader.Outlet {
                     confirmedMillis = isProven ? answeredMillis : confirmedMillis;
                     self.setKnowsTokens(true);
                 }
-                boolean isNews = pasts.hear(isProven, begun, held);
+                // A newer charter may place fewer kernels here, and the answer says nothing of the others.
+                boolean isNews =
+                        pasts.hear(isProven && version <= self.charter().version(), begun, held);
+                isNews |= isFolderAccepted.map(folder::hear).orElse(false);
                 if (isProven && version >= self.charter().version()) {
                     isNews |= witnesses.keepersKnow(self.map().kernels().size());
                 }
@@ -278,7 +303,8 @@ public final class MapSync implements MapLeader.Outlet {
                     needsProof,
                     load,
                     listener.disk(),
-                    tuning.kernels());
+                    tuning.kernels(),
+                    folder.id());
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {
@@ -355,6 +381,7 @@ public final class MapSync implements MapLeader.Outlet {
                 }
             }
             unansweredCheckIns++;
+            folder.saveIfNew();
             measureAndCheckIn();
         }
     }
@@ -453,6 +480,13 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         boolean wasMember = self.id() != ClusterMap.NOBODY;
+        if (wasMember && !self.isListedIn(charter)) {
+            listener.forgotten(
+                    ("the map has lost the change that added %s, so this node stops. Keep its data folder, which has"
+                                    + " what is left of its kernels. To use the machine again, start it on an empty folder and add it")
+                            .formatted(self.name()));
+            return;
+        }
         recent.add(self.charter(), charter);
         self.adopt(charter);
         self.setKnowsTokens(true);
@@ -461,7 +495,7 @@ public final class MapSync implements MapLeader.Outlet {
         listener.charterChanged();
         if (self.wasRemoved()) {
             whenRemoved.run();
-        } else if (!wasMember || holdsUnansweredKernel()) {
+        } else if (!wasMember || pasts.needsProof() || holdsUnansweredKernel()) {
             checkIn();
         }
     }

@@ -86,7 +86,9 @@ final class Planner {
         planner.separate();
         planner.makeRoom();
         for (Decision decision : Balancer.decide(planner.loads, planner.zones, draft.liveSeats(), roll.isCalm())) {
-            planner.enter(decision);
+            if (!roll.couldHide(decision.shift().result())) {
+                planner.enter(decision);
+            }
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
         planner.swapLeaders();
@@ -252,7 +254,8 @@ final class Planner {
                 zones.misplaced(seat)
                         .ifPresent(from -> emptiest(
                                         draft.regionOf(from),
-                                        seat.holders(),
+                                        seat,
+                                        from,
                                         zones.isBetterThan(from, seat).and(to -> room.fits(seat, to)))
                                 .filter(to -> arrivingAt[to] < MAX_ARRIVING)
                                 .ifPresent(to ->
@@ -282,7 +285,8 @@ final class Planner {
                 .sorted(Comparator.comparingLong(room::sizeOf).reversed())
                 .flatMap(seat -> emptiest(
                         region,
-                        seat.holders(),
+                        seat,
+                        from,
                         zones.mayTakeOver(seat, from, region)
                                 .and(to -> room.fitsWell(seat, to) && arrivingAt[to] < MAX_ARRIVING))
                         .map(to -> new Shift(seat, from, to))
@@ -329,6 +333,7 @@ final class Planner {
             sharing.forEach(seat -> seat.replicas().stream().skip(1).forEach(node -> followers[node]++));
         }
         usable(region).stream()
+                .filter(node -> mayBeAmong(replicas, node))
                 .min(Comparator.comparing(room::isTight)
                         .thenComparing(loads::isAvoided)
                         .thenComparing(node -> crowded.contains(node) || ledBy[node] >= draft.layout.kernelsPerNode())
@@ -338,12 +343,19 @@ final class Planner {
             usable(other).stream()
                     .filter(node -> !replicas.contains(node))
                     .filter(zones.mayJoin(replicas, other))
+                    .filter(node -> mayBeAmong(replicas, node))
                     .min(Comparator.comparing(loads::isAvoided)
                             .thenComparingInt(node -> followers[node])
                             .thenComparing(fewest(replicasOn)))
                     .ifPresent(replicas::add);
         }
         return replicas.size() < draft.layout.replicas() ? List.of() : replicas;
+    }
+
+    /** Whether new folders would still have only a minority of a kernel's replicas. */
+    private boolean mayBeAmong(List<Integer> replicas, int node) {
+        return !roll.hasNewFolder(node)
+                || 2 * (replicas.stream().filter(roll::hasNewFolder).count() + 1) < draft.layout.replicas();
     }
 
     /** Those with which the next new kernel would share a thread, on any node that has both. */
@@ -442,7 +454,7 @@ final class Planner {
         return ofLead.seat().replicas().stream()
                 .filter(node -> draft.regionOf(node).equals(draft.regionOf(ofLead.to())))
                 .map(node -> new Shift(ofLead.seat(), node, ofLead.to()))
-                .filter(this::suitsZones);
+                .filter(shift -> suitsZones(shift) && !roll.couldHide(shift.result()));
     }
 
     private static List<Integer> withMost(int[] counts, List<Integer> nodes) {
@@ -479,7 +491,10 @@ final class Planner {
     }
 
     private boolean mayEven(Shift shift) {
-        return isSteady(shift.seat()) && !retirements.isClosed(shift.seat().kernel()) && loads.allows(shift);
+        return isSteady(shift.seat())
+                && !retirements.isClosed(shift.seat().kernel())
+                && loads.allows(shift)
+                && !roll.couldHide(shift.result());
     }
 
     private boolean isSteady(Seat seat) {
@@ -487,18 +502,23 @@ final class Planner {
     }
 
     private boolean isUsable(int node) {
-        return draft.isActive(node) && roll.isPresent(node) && !roll.mayHaveWrongFolder(node);
+        return draft.isActive(node)
+                && roll.isPresent(node)
+                && !roll.mayHaveWrongFolder(node)
+                && mayBeAmong(List.of(), node);
     }
 
     /** The node of a region that should take a replica over. */
     private Optional<Integer> successor(Seat seat, int from, String region) {
         return emptiest(
-                region, seat.holders(), zones.mayTakeOver(seat, from, region).and(to -> room.fits(seat, to)));
+                region, seat, from, zones.mayTakeOver(seat, from, region).and(to -> room.fits(seat, to)));
     }
 
-    private Optional<Integer> emptiest(String region, List<Integer> except, Predicate<Integer> isInFitZone) {
+    private Optional<Integer> emptiest(String region, Seat seat, int from, Predicate<Integer> isInFitZone) {
         return usable(region).stream()
-                .filter(node -> !except.contains(node))
+                .filter(node ->
+                        !seat.replicas().contains(node) && !seat.leaving().contains(node))
+                .filter(node -> !roll.couldHide(new Shift(seat, from, node).result()))
                 .filter(isInFitZone)
                 .min(fewest(replicasOn));
     }

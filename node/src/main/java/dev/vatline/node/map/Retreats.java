@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Calls off a move that would leave most of a group's replicas on nodes that {@linkplain FolderDoubts may have wrong folders}. */
 record Retreats(CharterDraft draft, CheckIns roll) {
@@ -18,12 +19,21 @@ record Retreats(CharterDraft draft, CheckIns roll) {
                 .toList();
         boolean isUnsafe = 2 * Math.min(doubtful.size(), seat.leaving().size())
                 > seat.replicas().size();
-        return isUnsafe ? Optional.of(wayBack(seat, doubtful)) : Optional.empty();
+        if (isUnsafe) {
+            return Optional.of(wayBack(seat, doubtful, _ -> true));
+        }
+        return roll.couldHide(seat)
+                ? Optional.of(wayBack(
+                        seat,
+                        seat.replicas().stream().filter(roll::hasNewFolder).toList(),
+                        node -> !roll.hasNewFolder(node)))
+                : Optional.empty();
     }
 
-    private Seat wayBack(Seat seat, List<Integer> doubtful) {
+    private Seat wayBack(Seat seat, List<Integer> doubtful, Predicate<Integer> isBetter) {
         List<Integer> sound = seat.leaving().stream()
                 .filter(node -> roll.isPresent(node) && !roll.mayHaveWrongFolder(node))
+                .filter(isBetter)
                 .toList();
         int replicas = seat.replicas().size();
         if (seat.leaving().size() > replicas) {

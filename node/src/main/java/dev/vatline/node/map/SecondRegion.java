@@ -86,6 +86,7 @@ final class SecondRegion {
             case Amendment.Drain(String name) -> isSilentOutside(charter, name);
             case Amendment.Add _,
                     Amendment.Zone _,
+                    Amendment.Accept _,
                     Amendment.Replace _,
                     Amendment.Place _,
                     Amendment.Retire _,

@@ -64,6 +64,11 @@ public final class Incarnations {
         var _ = ousting.thenAccept(stop);
     }
 
+    /** Has this process end as a displaced one does. */
+    public void oust(String reason) {
+        ousting.complete(reason);
+    }
+
     public long own() {
         return own;
     }

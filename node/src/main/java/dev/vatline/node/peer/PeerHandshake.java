@@ -103,6 +103,10 @@ public final class PeerHandshake implements Connection.Listener {
             refuse("the cluster is at version %d, but %s is at version %d and its release has %s"
                     .formatted(charter.clusterVersion(), name, hello.clusterVersion(), hello.versions()));
         } else {
+            if (hello.charterVersion() > 1 && charter.hasSkipped()) {
+                // Only members dial, so a version that was lost had added it. This one tells it so.
+                connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
+            }
             refuse(Labels.printable(name) + " is not in the cluster's map: run `vatline nodes add`");
         }
     }

@@ -11,6 +11,7 @@ import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.fatal.Culprit;
 import java.util.List;
+import java.util.Optional;
 
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {
@@ -250,7 +251,8 @@ public sealed interface PeerMessage {
             boolean needsProof,
             LoadReport load,
             DiskReport disk,
-            int roomForKernels)
+            int roomForKernels,
+            Optional<Long> folder)
             implements OfMap {}
 
     /**
@@ -260,7 +262,13 @@ public sealed interface PeerMessage {
      * @param held what it remembers of the kernels that the receiver holds
      */
     record Counted(
-            long charterVersion, long term, boolean isProven, boolean hasAllKeepers, byte[] begun, List<Progress> held)
+            long charterVersion,
+            long term,
+            boolean isProven,
+            boolean hasAllKeepers,
+            byte[] begun,
+            List<Progress> held,
+            Optional<Boolean> isFolderAccepted)
             implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */

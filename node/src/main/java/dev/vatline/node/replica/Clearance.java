@@ -52,6 +52,11 @@ final class Clearance {
         isVouchedFor |= Replica.isOverrideBetween(firstTerm, term);
     }
 
+    /** Whether this replica, or most of them, restarted after the last leader of this term or an earlier one. */
+    boolean isRestartedSince(int term) {
+        return term < firstTerm;
+    }
+
     /** Notes which process speaks for a member, and returns whether it has taken another's place. */
     boolean isRestart(int member, long process) {
         Long known = processes.get(member);

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryCheck {
     private static final String AWAITS_MAP =
             "it waits for the map's leader to say how far it had come, since its folders may be old."
+                    + " With one replica, the kernels on the map's own node wait for every other node too."
                     + " If the map and its nodes cannot be brought back, and these are the latest folders, see `vatline override --help`";
     private static final String AWAITS_TERM = "it waits for an election after an override";
     private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};

@@ -533,7 +533,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private void startKernel(Leadership finality, GroupMigrator migrator) {
         KernelDriver opened = leaders.startKernel(group, finality, loop, this, recorders.get());
         driver = opened;
-        driver.tell(kernel -> kernel.lead(term, last -> Replica.isOverrideBetween(last, term)));
+        driver.tell(kernel ->
+                kernel.lead(term, last -> Replica.isOverrideBetween(last, term), clearance::isRestartedSince));
         tellOfGone();
         servingMigration = new ServingMigration(migrator, opened);
         followVersion();

@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class Replicas {
     private final Self self;
     private final IntPredicate hasGroup;
     private final BiPredicate<Charter, Integer> mayFound;
+    private final Predicate<Seat> mayOpen;
     private final Opener opener;
     private final Map<Integer, ReplicaHost> hosts = new TreeMap<>();
 
@@ -42,11 +44,17 @@ public final class Replicas {
     private @Nullable Runnable whenClosed;
 
     public Replicas(
-            Loop loop, Self self, IntPredicate hasGroup, BiPredicate<Charter, Integer> mayFound, Opener opener) {
+            Loop loop,
+            Self self,
+            IntPredicate hasGroup,
+            BiPredicate<Charter, Integer> mayFound,
+            Predicate<Seat> mayOpen,
+            Opener opener) {
         this.loop = loop;
         this.self = self;
         this.hasGroup = hasGroup;
         this.mayFound = mayFound;
+        this.mayOpen = mayOpen;
         this.opener = opener;
     }
 
@@ -101,7 +109,9 @@ public final class Replicas {
         List<String> regions =
                 charter.map().nodes().stream().map(ClusterMap.Member::region).toList();
         for (Seat seat : charter.seats()) {
-            if (isOurs(seat) && !closing.contains(seat.kernel())) {
+            if (isOurs(seat)
+                    && !closing.contains(seat.kernel())
+                    && (hosts.containsKey(seat.kernel()) || mayOpen.test(seat))) {
                 hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))
                         .follow(charter.version(), seat, regions, removed, mayFound.test(charter, seat.kernel()));
             }

@@ -44,7 +44,7 @@ public final class ScratchKernels {
                 .toList();
         for (Kernel kernel : kernels) {
             kernel.setTime(nowMillis, nowMillis);
-            kernel.lead(1, _ -> false);
+            kernel.lead(1, _ -> false, _ -> false);
         }
         createFirstVat(kernels.getFirst());
     }

@@ -373,6 +373,7 @@ final class Operator {
                 ZoneCheck.demand(world, reports.map(), List.of(reports.keepers()));
                 return;
             }
+            NewFolders.accept(world, admin, reply);
             world.run(Duration.ofSeconds(1));
         }
         throw world.failure("the cluster never became healthy: " + problems);

@@ -111,6 +111,7 @@ final class RetiringOperator {
                             admin.ask(new AdminRequest.Amend(new Amendment.Keep(List.of(retiree.kernel()))), PATIENCE));
                 }
             }
+            NewFolders.accept(world, admin, world.await(admin.ask(new AdminRequest.Status())));
             world.run(Duration.ofSeconds(2));
         }
         throw world.failure("kernels were never retired: " + world.map().replaced());

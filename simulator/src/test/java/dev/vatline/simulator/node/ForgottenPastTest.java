@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
 class ForgottenPastTest {
@@ -255,9 +254,6 @@ class ForgottenPastTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "any half of the other nodes clears it, also those that were down",
-            withExceptions = AssertionError.class)
     void itIsNotClearedByNodesThatWereDownWhileItCommitted() {
         start(1);
         SimulatedNode keeper = world.node("east-0");
@@ -272,6 +268,54 @@ class ForgottenPastTest {
         absent.forEach(SimulatedNode::restart);
 
         assertNeverServes(0);
+    }
+
+    @Test
+    void norByAllButTheOneThatWasUpUntilAnOperatorOverridesIt() {
+        start(1);
+        SimulatedNode keeper = world.node("east-0");
+        Image old = keeper.saveDisk();
+        List<SimulatedNode> absent = world.nodes().stream()
+                .filter(node -> node != keeper && node != world.node("west-0"))
+                .toList();
+        absent.forEach(SimulatedNode::crash);
+        clientOn(0).kernel();
+        world.run(A_WHILE);
+
+        world.losePower();
+        keeper.restoreDisk(old);
+        keeper.restart();
+        absent.forEach(SimulatedNode::restart);
+
+        assertNeverServes(0);
+        override(0, "east");
+        assertThat(world.runUntil(() -> serves(0), A_WHILE)).isTrue();
+    }
+
+    /** The map's answer comes before the version that it speaks of. */
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void anOldFolderDoesNotServeAKernelThatHasSinceMovedAway(long seed) {
+        world = World.plan()
+                .seed(seed)
+                .regions("east", "west")
+                .nodesPerRegion(2)
+                .replicas(1)
+                .start();
+        world.run(A_WHILE);
+        SimulatedNode former = world.leaderOf(KERNEL);
+        Image old = former.saveDisk();
+        Operator operator = new Operator(world, "east");
+        operator.amend(new Amendment.Retire(List.of(KERNEL), "east"));
+        operator.await(reports -> reports.map().isRetired(KERNEL));
+        world.run(A_WHILE);
+
+        world.nodesIn("west").forEach(SimulatedNode::crash);
+        former.restoreDisk(old);
+        former.restart();
+
+        assertThat(world.runUntil(() -> former.drivers().stream().anyMatch(each -> each.id() == KERNEL), A_WHILE))
+                .isFalse();
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -110,7 +111,6 @@ class LostCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only an override or a restore skips ids", withExceptions = AssertionError.class)
     void noIdComesAgainFromFoldersThatGoBackAMoment() {
         AtomicLong given = new AtomicLong();
         // It takes more than a new session would skip by chance.
@@ -193,6 +193,47 @@ class LostCommitsTest {
         heal();
 
         assertThat(entries()).containsAll(confirmed);
+    }
+
+    @Test
+    void anOperatorWhoReachesBothSidesOfACutCanOverrideNeither() {
+        start(World.plan().spreadReplicas());
+        world.nodesIn("south").forEach(SimulatedNode::crash);
+        world.run(A_WHILE);
+        var _ = world.isolate("west");
+        world.run(A_WHILE);
+
+        for (String side : List.of("west", "east")) {
+            assertThat(world.await(world.operator(side).override(KERNEL)))
+                    .asString()
+                    .contains("Refused", "answers this command");
+        }
+
+        world.nodesIn("west").forEach(SimulatedNode::crash);
+        assertThat(world.await(world.operator("east").override(KERNEL))).isEqualTo(new AdminReply.Done());
+    }
+
+    @Test
+    void anOverrideIsRefusedIfAnyOtherNodeReachesTheOneWithACallsLastCopy() {
+        start(World.plan().tuning(Tuning.DEFAULT.withoutDiversions()));
+        SimulatedNode behind = follower();
+        List<SimulatedNode> current = westWithout(behind);
+        AdminClient operator = world.operator("east");
+        behind.crash();
+        add("paid");
+        Cut cut = cutOff(current.getFirst(), world.node("south-2"));
+        current.getLast().destroy();
+        List.of(behind, current.getLast()).forEach(SimulatedNode::restart);
+        world.run(A_WHILE);
+
+        assertThat(world.await(operator.ask(new AdminRequest.OverrideGate(KERNEL))))
+                .asString()
+                .contains("Refused", "answers other nodes");
+
+        cut.mend();
+        heal();
+        var _ = world.await(operator.override(KERNEL));
+        assertThat(entries()).containsExactly("paid");
     }
 
     @Test
@@ -333,11 +374,15 @@ class LostCommitsTest {
     }
 
     private Cut cutOff(SimulatedNode node) {
+        return cutOff(node, node);
+    }
+
+    private Cut cutOff(SimulatedNode node, SimulatedNode stillReached) {
         return world.network()
                 .partition(
                         List.of(node.host()),
                         world.hosts().stream()
-                                .filter(host -> host != node.host())
+                                .filter(host -> host != node.host() && host != stillReached.host())
                                 .toList());
     }
 

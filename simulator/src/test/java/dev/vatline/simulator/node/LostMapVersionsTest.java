@@ -11,6 +11,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
@@ -147,7 +148,6 @@ class LostMapVersionsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aNodeThatOnlyALostVersionAddedServesNothingWhenItReturns() {
         start(Loss.THE_ONLY_ONE_OLD);
         SimulatedNode forgotten = add("west-3");
@@ -162,8 +162,44 @@ class LostMapVersionsTest {
         assertThat(forgotten.drivers()).isEmpty();
     }
 
+    @Test
+    void aKernelThatTakesTheNumberOfALostOneStartsEmptyBesideItsFiles() {
+        start(Loss.ALL_OLD);
+        SimulatedNode forgotten = add("west-3");
+        List<Long> given = takeIds("first");
+        away = founders.get(world.map().kernel(ADDED_KERNEL).replicas().getLast());
+        world.run(A_WHILE);
+        forgotten.crash();
+        suffer(Loss.ALL_OLD);
+        issue("later");
+        away.restart();
+        world.run(A_WHILE);
+
+        add("west-4");
+
+        assertThat(takeIds("second", "other")).doesNotContainAnyElementsOf(given);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the later map wins as a whole", withExceptions = AssertionError.class)
+    void aNodeThatHadRaisedItsVersionDoesNotGoBack() {
+        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(4));
+        operator.amend(new Amendment.Raise(5));
+        suffer(Loss.THE_ONLY_ONE_OLD);
+        issue("later");
+
+        away.restart();
+        world.run(A_WHILE);
+
+        assertThat(away.charter().clusterVersion()).isEqualTo(5);
+    }
+
     private void start(Loss loss) {
-        world = World.plan().replicas(loss.replicas).start();
+        start(loss, World.plan());
+    }
+
+    private void start(Loss loss, Plan plan) {
+        world = plan.replicas(loss.replicas).start();
         operator = new Operator(world, "east");
         founders = List.copyOf(world.nodes());
         keepers = operator.status().keepers().replicas().stream()
@@ -210,10 +246,14 @@ class LostMapVersionsTest {
     }
 
     private List<Long> takeIds(String name) {
+        return takeIds(name, "escrow");
+    }
+
+    private List<Long> takeIds(String name, String vat) {
         try (Client client = world.clientProcess(name, "west", options -> options.onKernel(ADDED_KERNEL))
                 .client()) {
-            Mint mint = client.await(client.create(
-                    "escrow", Mint.class, Blueprint.of(Press.class).onKernel(ADDED_KERNEL)));
+            Mint mint = client.await(
+                    client.create(vat, Mint.class, Blueprint.of(Press.class).onKernel(ADDED_KERNEL)));
             return client.await(mint.ids());
         }
     }

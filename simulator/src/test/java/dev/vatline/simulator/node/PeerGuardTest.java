@@ -14,6 +14,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Each guard on a connection between nodes, shown refusing. */
@@ -78,7 +79,14 @@ class PeerGuardTest {
         assertRefused(
                 "west-0",
                 new PeerMessage.CheckIn(
-                        List.of(), new byte[0], new byte[0], false, LoadReport.NONE, DiskReport.NONE, 1),
+                        List.of(),
+                        new byte[0],
+                        new byte[0],
+                        false,
+                        LoadReport.NONE,
+                        DiskReport.NONE,
+                        1,
+                        Optional.empty()),
                 "not a hello");
     }
 

@@ -264,9 +264,6 @@ class RunAheadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a kernel does not send its aborted batches again to a map that has lost them",
-            withExceptions = AssertionError.class)
     void anOverrideOfTheMapLetsNoTurnCountTwice() {
         assertOneRunCountsAfterAnOverrideOfTheMap(SimulatedNode::crash);
     }

@@ -239,7 +239,6 @@ class WrongFolderTest {
     }
 
     @Test
-    @ExpectedToFail("its log hands it over while the keepers cannot say that the target is in doubt")
     void itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
         start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode target = world.leaderOf(kernel + 1);
@@ -262,7 +261,9 @@ class WrongFolderTest {
         world.run(A_WHILE);
         Cut outside = world.isolate("west");
         source.restart();
-        world.runUntil(() -> target.drivers().stream().anyMatch(each -> each.id() == kernel));
+        assertThat(world.runUntil(() -> target.drivers().stream().anyMatch(each -> each.id() == kernel), A_WHILE))
+                .as("it is handed over")
+                .isFalse();
         source.crash();
         outside.mend();
         world.run(A_WHILE);
@@ -305,7 +306,6 @@ class WrongFolderTest {
     }
 
     @Test
-    @ExpectedToFail("a seat does not say which holders of a moving kernel must have it, so it is not looked for")
     void nothingMovesOntoOneWhoseOnlyKernelIsMovingAway() {
         start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode source = world.leaderOf(kernel);
@@ -323,9 +323,6 @@ class WrongFolderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a wrong folder shows only in the kernels that its node should hold",
-            withExceptions = AssertionError.class)
     void noKernelIsHiddenOnANodeThatHeldNothing() {
         start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode target = world.leaderOf(kernel + 1);
@@ -343,9 +340,6 @@ class WrongFolderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "gathering moves all kernels at once, so none is left to show a wrong folder",
-            withExceptions = AssertionError.class)
     void noKernelIsHiddenWhileItsReplicasAreGathered() {
         start(World.plan().spreadReplicas(), 3);
         Seat home = seat();
@@ -359,6 +353,33 @@ class WrongFolderTest {
         putBack(targets, real);
 
         assertServes();
+    }
+
+    @ParameterizedTest(name = "version {0}")
+    @ValueSource(ints = {4, 5})
+    void aDrainOntoReplacedDisksEndsOnceOneIsAccepted(int version) {
+        start(World.plan().clusterVersion(version), 3);
+        Operator operator = new Operator(world, "east");
+        for (String name : List.of("west-1", "west-2")) {
+            var _ = restartOnEmptyFolders(List.of(world.node(name)));
+            operator.awaitHealthy();
+        }
+        world.startNode("west-3", "west");
+        operator.amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
+        world.run(A_WHILE);
+        operator.amend(new Amendment.Drain("west-0"));
+        if (version == 5) {
+            world.losePower();
+            putBack(List.of(), List.of());
+            assertThat(seat().replicas()).map(world.nodes()::get).contains(world.node("west-0"));
+            assertThat(operator.health().problems().getFirst()).contains("vatline nodes accept west-1");
+        }
+
+        operator.amend(new Amendment.Accept("west-1"));
+
+        operator.await(reports -> reports.map().hasRemoved("west-0"));
+        assertThat(count(2)).isEqualTo(2);
+        assertThat(operator.health().nodesOnNewFolders()).isEqualTo(version == 5 ? List.of("west-2") : List.of());
     }
 
     /** The target's word that it has the kernel is on its way to the map when it restarts. */
