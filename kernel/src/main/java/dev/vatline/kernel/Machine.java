@@ -268,7 +268,7 @@ final class Machine implements Kernel {
                 store.size(Space.CONTINUATIONS),
                 store.size(Space.INBOXES)
                         + store.size(Space.HELD)
-                        + store.size(Space.PARKED)
+                        + protocol.router.parkedFrames()
                         + store.size(Space.OPEN_CALLS)
                         + store.size(Space.STALLED_CALLS)
                         + store.size(Space.PACED_CALLS),

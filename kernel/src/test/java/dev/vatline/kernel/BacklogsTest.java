@@ -231,8 +231,8 @@ class BacklogsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a cancelled step leaves all its promises at once", withExceptions = AssertionError.class)
     void aTurnCancelsManyJoins() {
+        raiseTo(Versions.SECOND);
         long ann = script.vat("ann", 1);
         Act.MakePromise queue = client.makePromise();
         List<Long> joins = new ArrayList<>();
@@ -249,6 +249,41 @@ class BacklogsTest {
         withinBudget(1);
 
         assertThat(client.ask(ann, "cancel")).isInstanceOf(Outcome.Data.class);
+    }
+
+    /** The joins' deadlines pass first, so they are cancelled as they wait behind a parked turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 300, 3000})
+    void cancelledJoinsNeverRunAndLeaveNothingThoughTheirVatMoves(int movingMillis) {
+        raiseTo(Versions.SECOND);
+        long ann = script.vat("ann", 1);
+        long joiner = make(ann);
+        Act.MakePromise queue = client.makePromise();
+        List<Long> joins = new ArrayList<>();
+        script.on("join", play -> {
+            long[] results = LongStream.range(0, 500)
+                    .map(_ -> play.call(play.argument(0), value("nothing")))
+                    .toArray();
+            joins.add(play.delivery.fresh(Names.Kind.RECORD));
+            long deadlineMillis = play.delivery.timeMillis() + play.number();
+            play.act(new Act.Await(joins.getLast(), play.self(), value("all", results), results, 500, deadlineMillis));
+        });
+        script.on("cancel", play -> joins.forEach(id -> play.act(new Act.Cancel(id))));
+        IntStream.range(0, 6).forEach(i -> client.ask(joiner, i % 2 == 0 ? "join 20000" : "join 9000000", queue.promise()));
+        client.tell(joiner, "park");
+        script.rig.clock.runFor(30_000);
+
+        long moved = script.move(ann, 1, 2);
+        script.rig.clock.runFor(movingMillis);
+        client.ask(ann, "cancel");
+        script.rig.machines.get(1).crash(10);
+        client.await(moved);
+        client.resolve(queue, ann);
+        mend(2);
+
+        assertThat(script.seen).isEmpty();
+        client.await(script.move(ann, 2, 1));
+        script.finish();
     }
 
     @Test

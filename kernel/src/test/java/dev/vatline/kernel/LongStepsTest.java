@@ -38,7 +38,7 @@ class LongStepsTest {
         offerPromises(ann);
         script.rig.network.freeze(1, 2, 100_000);
         for (int done = 0; done < MANY; done += 1000) {
-            client.ask(ann, "resolve " + done);
+            client.ask(ann, "resolve " + done, ann);
         }
         script.rig.clock.runUntil("the calls had come", () -> script.seen.size() == MANY);
         assertThat(script.kernel(1).census().seams()).isEqualTo(MANY);
@@ -53,31 +53,82 @@ class LongStepsTest {
         script.finish();
     }
 
-    @Test
-    @ExpectedToFail(value = "seams are counted only before the vat stops", withExceptions = AssertionError.class)
-    void aCutIsWithinTheLimitOnSeamsThoughManyComeAfterItsVatHasStopped() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCutIsWithinTheLimitOnSeamsThoughManyComeAfterItsVatHasStopped(boolean areItsOwn) {
+        script.rig.raiseVersion();
         long ann = script.vat("ann", 1);
         long bob = script.vat("bob", 1);
         offerPromises(ann);
         script.on("park", Play::parks);
         client.tell(ann, "park");
-        IntStream.range(0, MANY / 1000).forEach(lot -> client.tell(ann, "resolve " + lot * 1000));
+        IntStream.range(0, MANY / 1000).forEach(lot -> client.tell(ann, "resolve " + lot * 1000, areItsOwn ? bob : ann));
         script.settle();
         long parked = script.kernel(1).parkedTurns().getFirst().id();
-        client.tell(bob, "park");
-        IntStream.range(0, MANY).forEach(_ -> client.send(new Act.Send(bob, padded("later", 3000), Names.NONE)));
-        script.settle();
-        script.rig.network.freeze(1, 2, 100_000);
         Machine source = script.rig.machines.get(1);
-        script.move(bob, 1, 0);
-        script.rig.clock.runUntil("it had stopped", () -> count(source, Space.STALLED_CALLS) < MANY);
-
-        script.on("park", _ -> {});
+        long moved = stopWithBacklog(bob);
+        script.rig.network.freeze(1, 2, 100_000);
         source.use(kernel -> kernel.retry(parked));
-        script.rig.clock.runUntil("it had left", () -> count(source, Space.STALLED_CALLS) == 0);
+        script.rig.clock.runUntil("the seams had come", () -> count(source, Space.SEAMS) == MANY);
+        long commits = source.commits();
+        script.rig.clock.runUntil("they were saved", () -> source.commits() > commits + 1);
+        assertThat(count(source, Space.STALLED_CALLS)).isPositive();
 
-        assertThat(count(source, Space.SEAMS))
-                .isLessThanOrEqualTo(Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
+        // A new leader has none of them in memory.
+        source.crash(10);
+        source.crawlWithin(Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
+        script.rig.clock.runUntil("it had left", () -> source.isUp() && !source.kernel().takeDepartures().isEmpty());
+        source.crawlWithin(Long.MAX_VALUE);
+
+        assertThat(client.await(moved)).isInstanceOf(Outcome.Data.class);
+        script.rig.clock.runFor(100_000);
+        script.settle();
+        assertThat(script.seen).filteredOn("tick"::equals).hasSize(MANY);
+        client.await(script.move(bob, 0, 1));
+        script.finish();
+    }
+
+    @Test
+    void keptChainsTakeInNoAnswersOnceTheirVatHasStopped() {
+        script.rig.raiseVersion();
+        long ann = script.vat("ann", 1);
+        long carol = script.vat("carol", 1);
+        script.on("trip", play -> play.returns(Errors.notCallable().asRan()));
+        script.on("page", Play::parks);
+        script.on("chain", play -> play.tell(play.call(play.argument(0), value("trip")), "then", play.argument(1)));
+        long page = client.call(carol, value("page"));
+        long bob = script.vat("bob", 2);
+        IntStream.range(0, 200).forEach(_ -> client.tell(bob, "chain", ann, page));
+        script.settle();
+        long parked = script.kernel(1).parkedTurns().getFirst().id();
+        Machine source = script.rig.machines.get(1);
+        long moved = stopWithBacklog(ann);
+
+        script.on("page", play -> play.returns(new Outcome.Data(padded("it", 3000))));
+        source.use(kernel -> kernel.retry(parked));
+        long[] before = {0};
+        script.rig.clock.runUntil("it had left", () -> {
+            boolean hasLeft = !source.kernel().takeDepartures().isEmpty();
+            before[0] = hasLeft ? before[0] : source.rows.writtenBytes();
+            return hasLeft;
+        });
+
+        assertThat(source.rows.writtenBytes() - before[0]).as("what the cut wrote").isLessThan(200 * 3000);
+        client.await(moved);
+        client.await(script.move(ann, 0, 1));
+        script.finish();
+    }
+
+    /** Starts to move a vat from kernel 1 to 0, and runs until it has stopped. It takes many steps to hand over what waits for it. */
+    private long stopWithBacklog(long vat) {
+        script.on("park", Play::parks);
+        client.tell(vat, "park");
+        IntStream.range(0, MANY).forEach(_ -> client.send(new Act.Send(vat, padded("later", 3000), Names.NONE)));
+        script.settle();
+        long moved = script.move(vat, 1, 0);
+        script.rig.clock.runUntil("it had stopped", () -> count(script.rig.machines.get(1), Space.STALLED_CALLS) < MANY);
+        script.on("park", _ -> {});
+        return moved;
     }
 
     @ParameterizedTest
@@ -208,7 +259,7 @@ class LongStepsTest {
                 "resolve",
                 play -> resolvers
                         .subList(play.number(), play.number() + 1000)
-                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.self())))));
+                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.argument(0))))));
         for (int done = 0; done < MANY; done += 1000) {
             client.ask(ann, "offer", holder);
         }

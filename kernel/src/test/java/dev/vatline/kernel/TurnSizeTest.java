@@ -144,10 +144,8 @@ class TurnSizeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a turn's frames for its own kernel are all delivered in its step",
-            withExceptions = AssertionError.class)
     void aTurnJustWithinTheLimitIsDeliveredInShortSteps() {
+        script.rig.raiseVersion();
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
         machine.crawlWithin(2500);

@@ -57,7 +57,7 @@ public final class GraphScan {
             case OUTBOXES -> targets(frames.bundle(key, row.value()));
             case BLOBS -> targets(frames.blob(key, row.value()));
             case BLOB_PARTS -> targets(frames.blobPart(key, row.value()));
-            case PARKED -> targets(List.of(frames.parked(in)));
+            case PARKED -> targets(frames.parked(in));
             case INBOXES ->
                 Mail.read(in) instanceof Mail.Delivery(Call call)
                         ? List.of(new GraphFact.Alive(call.target()))

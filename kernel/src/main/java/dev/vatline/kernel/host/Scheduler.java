@@ -188,11 +188,16 @@ public record Scheduler(
 
     private void resume(Vat vat, long id, boolean mayWait) {
         Continuation continuation = continuations.peek(vat.id, id);
-        if (continuation != null && !vat.isSession && HandOuts.owns(continuation)) {
+        if (continuation == null) {
+            // A cancelled join may have left a row.
+            continuations.drop(vat.id, id);
+            return;
+        }
+        if (!vat.isSession && HandOuts.owns(continuation)) {
             turns.handOuts.resume(vat.id, id, continuation);
             return;
         }
-        if (continuation == null || (mayWait && pacing.holdsBack(vat.id, continuation.object, id))) {
+        if (mayWait && pacing.holdsBack(vat.id, continuation.object, id)) {
             return;
         }
         if (!vat.isSession) {

@@ -202,6 +202,7 @@ public final class Leaving {
                     heldTurns.remove(move.vat);
                     vats.noteBacklog(vats.edit(move.vat), false);
                     move.isSendingHeads = true;
+                    shipping.stopGrowth(move.vat);
                     shipping.sendWaiting(move);
                 }
                 case STOPPED -> shipping.sendWaiting(move);
@@ -221,7 +222,7 @@ public final class Leaving {
     void sendChanges(MoveOut move) {
         if (moves.isBeingCopied(move.vat)) {
             var keys = rows.changed(move.vat, move.phase == Phase.COPYING ? move.walk.space : VatRows.SAVED.size());
-            if (!keys.isEmpty()) {
+            if (!keys.isEmpty() || shipping.hasUnsentSeams(move.vat)) {
                 shipping.sendChanges(edit(move), keys);
             }
         }

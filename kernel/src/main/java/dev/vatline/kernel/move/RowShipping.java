@@ -1,5 +1,12 @@
 package dev.vatline.kernel.move;
 
+import org.jspecify.annotations.Nullable;
+import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.stream.Seams;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.HashMap;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -54,6 +61,12 @@ public final class RowShipping {
     /** The continuations that keep a chain with promises in it. Like waiting calls, they cannot go as plain rows. */
     private final Table<Boolean> chains;
 
+    /** By stopped vat. A new leader searches again, and sends the seams that it finds once more. */
+    private final Map<Long, Seams.Search> seamSearches = new HashMap<>();
+
+    /** By stopped vat: the tickets of the seams that this batch must send. */
+    private final Map<Long, Set<Long>> unsentSeams = new HashMap<>();
+
     private final List<CopiedRow> unsent = new ArrayList<>();
     private long unsentBytes;
 
@@ -68,6 +81,45 @@ public final class RowShipping {
 
         this.protocol = protocol;
         chains = store.table(Space.LEAVING_CHAINS, (_, out) -> out.flag(true), in -> in.flag());
+        protocol.seams.listener = this::seamChanged;
+    }
+
+    private void seamChanged(long ticket, long object) {
+        Export export = store.size(Space.LEAVING_VATS) == 0 ? null : protocol.exports.find(object);
+        if (export != null && sendsSeamsAhead() && protocol.connections.isStopped.test(export.vat())) {
+            noteSeam(export.vat(), ticket);
+        }
+    }
+
+    private void noteSeam(long vat, long ticket) {
+        unsentSeams.computeIfAbsent(vat, _ -> new LinkedHashSet<>()).add(ticket);
+    }
+
+    /** Before version 5 they all go in the cut, since another leader might not follow their changes. */
+    private boolean sendsSeamsAhead() {
+        return store.version() >= Versions.SECOND;
+    }
+
+    private Seams.Search seamSearch(long vat) {
+        return seamSearches.computeIfAbsent(vat, rows::searchSeams);
+    }
+
+    boolean hasUnsentSeams(long vat) {
+        return unsentSeams.containsKey(vat);
+    }
+
+    /** Keeps the chains of a vat that stops as heavy as {@link #canSendChains} found them. */
+    void stopGrowth(long vat) {
+        for (long id : chains.minors(vat, 0, Integer.MAX_VALUE)) {
+            stopGrowth(continuations.peek(vat, id));
+        }
+    }
+
+    private void stopGrowth(@Nullable Continuation kept) {
+        Steps rest = kept == null ? null : kept.rest();
+        if (rest != null && store.version() >= Versions.SECOND) {
+            protocol.transit.stopGrowth(rest);
+        }
     }
 
     void send(MoveOut move, MoveFrame frame) {
@@ -89,11 +141,17 @@ public final class RowShipping {
                 keys.stream().map(rows::read).collect(Collectors.partitioningBy(row -> row.value() == null));
         byDeletion.getOrDefault(false, List.of()).forEach(row -> copy(move, row));
         byDeletion.getOrDefault(true, List.of()).reversed().forEach(row -> copy(move, row));
+        for (long ticket : Objects.requireNonNullElse(unsentSeams.remove(move.vat), Set.<Long>of())) {
+            copy(move, seamRow(ticket));
+        }
         flush(move);
     }
 
     /** Hands over some of what waits for a stopped vat. */
     void sendWaiting(MoveOut move) {
+        if (sendsSeamsAhead()) {
+            Arrays.stream(seamSearch(move.vat).next()).forEach(ticket -> noteSeam(move.vat, ticket));
+        }
         long bytes = WAITING_PAGES * rows.pageBytes;
         if (move.isSendingHeads) {
             move.isSendingHeads = !rows.walk(move.vat, QUEUE_HEADS, move.walk, bytes, key -> copy(move, key));
@@ -118,7 +176,8 @@ public final class RowShipping {
         return move.walk.space < VatRows.WAITING.size()
                 || store.tableOf(Space.NOTICES).minors(move.vat, 0, 1).length > 0
                 || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0
-                || hasWaitsToSend(move);
+                || hasWaitsToSend(move)
+                || (sendsSeamsAhead() && !seamSearch(move.vat).isOver());
     }
 
     /** Before version 5, all of a vat's waits for room must go in its cut. */
@@ -164,8 +223,14 @@ public final class RowShipping {
         }
         move.objects = store.tableOf(Space.STATES).minors(move.vat, 0, PUBLISHED_OBJECTS);
         List<CopiedRow> last = new ArrayList<>();
-        for (long ticket : protocol.seams.at(object -> protocol.exports.isOf(move.vat, object))) {
-            last.add(new CopiedRow(Key.toBytes(Space.SEAMS, ticket, 0), protocol.seams.handOver(ticket)));
+        if (sendsSeamsAhead()) {
+            seamSearches.remove(move.vat);
+            var _ = rows.clearSeams(move.vat);
+        } else {
+            for (long ticket : protocol.seams.at(object -> protocol.exports.isOf(move.vat, object))) {
+                last.add(seamRow(ticket));
+                protocol.seams.remove(ticket);
+            }
         }
         last.add(rows.read(Key.toBytes(Space.VATS, move.vat, 0)));
         byte[] sweep = protocol.connections.handOverSweep(move.vat);
@@ -194,6 +259,10 @@ public final class RowShipping {
         var _ = rows.changed(vat, 0);
     }
 
+    private CopiedRow seamRow(long ticket) {
+        return new CopiedRow(Key.toBytes(Space.SEAMS, ticket, 0), protocol.seams.copy(ticket));
+    }
+
     private long[] takeChains(long vat) {
         long[] ids = chains.minors(vat, 0, Integer.MAX_VALUE);
         for (long id : ids) {
@@ -213,6 +282,9 @@ public final class RowShipping {
             Steps rest = saved == null ? null : saved.rest();
             if (rest != null && rest.hasTickets()) {
                 chains.put(move.vat, Key.of(key).minor(), true);
+                if (move.phase == MoveOut.Phase.STOPPED) {
+                    stopGrowth(saved);
+                }
             }
         }
         unsent.add(row);

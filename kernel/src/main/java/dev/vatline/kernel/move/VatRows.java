@@ -1,5 +1,7 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.stream.Seams;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
@@ -79,6 +81,9 @@ public final class VatRows {
 
     /** The values that this walk's scans have brought, by their keys. */
     private final Map<ByteBuffer, byte[]> scanned = new HashMap<>();
+
+    /** By the vat whose rows are being deleted. A new leader searches again. */
+    private final Map<Long, Seams.Search> seamsToClear = new HashMap<>();
 
     public VatRows(
             Store store,
@@ -211,19 +216,33 @@ public final class VatRows {
         return clear(vat, walk, key -> {
             if (Space.of(key) == Space.CONTINUATIONS && !protocol.abandonments.isEmpty()) {
                 // Its source may have been lost between handing over this kept call and the cut.
-                protocol.transit.forget(Objects.requireNonNull(
-                                continuations.peek(vat, Key.of(key).minor()))
-                        .rest());
+                Continuation kept = continuations.peek(vat, Key.of(key).minor());
+                protocol.transit.forget(kept == null ? null : kept.rest());
             }
         });
     }
 
+    Seams.Search searchSeams(long vat) {
+        return protocol.seams.new Search(object -> protocol.exports.isOf(vat, object));
+    }
+
+    /** Deletes a page of the seams of a vat that is not here, and returns whether all are gone. They are found through its other rows. */
+    boolean clearSeams(long vat) {
+        Seams.Search search = seamsToClear.computeIfAbsent(vat, this::searchSeams);
+        Arrays.stream(search.next()).forEach(protocol.seams::remove);
+        return search.isOver();
+    }
+
     private boolean clear(long vat, RowWalk walk, Consumer<byte[]> beforeDeleting) {
-        return walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
+        boolean isCleared = clearSeams(vat) && walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
             beforeDeleting.accept(key);
             write(vat, new CopiedRow(key, null), Homes.NOWHERE);
             return 0;
         });
+        if (isCleared) {
+            seamsToClear.remove(vat);
+        }
+        return isCleared;
     }
 
     /** Returns what the visits have cost. The walk goes past the parent unless that comes to {@code bytes}. */

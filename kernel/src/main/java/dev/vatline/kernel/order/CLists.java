@@ -141,6 +141,11 @@ public final class CLists {
         }
     }
 
+    /** Whether this step may still take so many mentions away itself. */
+    public boolean canDrop(int mentions) {
+        return drops.hasRoomFor(mentions);
+    }
+
     public void countImplied(int change) {
         implied += change;
     }

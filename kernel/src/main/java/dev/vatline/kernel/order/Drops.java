@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.vatline.base.Names;
 import java.util.Arrays;
 
@@ -14,8 +16,10 @@ final class Drops {
     /** How many a step takes away itself, and how many a lot holds. */
     static final int STEP_MENTIONS = 1024;
 
-    /** Lots take heap for every mention, and entries only for every name. So a step that drops more goes back to the entries. */
+    /** Lots take heap for every mention, and entries only for every name. So past this many, a step takes some names' mentions away itself. */
     private static final int MOST_PUT_OFF = 4 << 20;
+
+    private static final int MOST_DIRECT_NAMES = 1 << 16;
 
     /** Adds a lot to a c-list. */
     interface Lots {
@@ -27,6 +31,7 @@ final class Drops {
     private int lotSize;
     private long lotHolder;
     private long dropped;
+    private final Set<Long> direct = new HashSet<>();
 
     Drops(Lots lots) {
         this.lots = lots;
@@ -34,7 +39,11 @@ final class Drops {
 
     /** Counts a mention that is to go, and returns whether a lot has taken it over. A place has no later steps. */
     boolean putsOff(long holder, long name) {
-        if (Names.isPromise(holder) || ++dropped <= STEP_MENTIONS || dropped > MOST_PUT_OFF) {
+        if (Names.isPromise(holder) || ++dropped <= STEP_MENTIONS) {
+            return false;
+        }
+        if (dropped > MOST_PUT_OFF && (direct.size() < MOST_DIRECT_NAMES || direct.contains(name))) {
+            direct.add(name);
             return false;
         }
         if (holder != lotHolder || lotSize == lot.length) {
@@ -50,6 +59,10 @@ final class Drops {
         return dropped >= STEP_MENTIONS;
     }
 
+    boolean hasRoomFor(int mentions) {
+        return dropped + mentions <= STEP_MENTIONS;
+    }
+
     /** Adds the lot that is being filled, if there is one. */
     void closeLot() {
         if (lotSize > 0) {
@@ -60,5 +73,6 @@ final class Drops {
 
     void endStep() {
         dropped = 0;
+        direct.clear();
     }
 }

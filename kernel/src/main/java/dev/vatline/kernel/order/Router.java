@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes frames through the gate, and acts on each one that passes. */
 public final class Router {
-    /** Frames within a kernel can set each other off along a whole path of forwarders. Past this many, the rest wait their turn. */
+    /** Frames within a kernel can set each other off along a whole path of forwarders. Past about this many, the rest wait their turn. */
     private static final int STEP_FRAMES = 2048;
 
     private final int self;
@@ -97,15 +99,29 @@ public final class Router {
     /** Acts on the frames that this kernel has sent to itself, and retires what the step has let go. */
     public void endStep() {
         int frames = 0;
+        boolean isSpent = false;
         do {
             for (Envelope envelope = links.takeLocal(); envelope != null; envelope = links.takeLocal()) {
-                if (++frames <= STEP_FRAMES) {
-                    arrive(envelope, false);
+                isSpent |= ++frames > STEP_FRAMES - Gate.LOT_FRAMES && envelope.position() % Gate.LOT_FRAMES == 0;
+                if (isSpent) {
+                    postponeFrom(envelope);
                 } else {
-                    gate.postpone(envelope);
+                    arrive(envelope, false);
                 }
             }
         } while (endReturned() || retirement.sweepOne() || detours.forgetOne());
+    }
+
+    private void postponeFrom(Envelope first) {
+        List<Envelope> rest = new ArrayList<>();
+        for (Envelope envelope = first; envelope != null; envelope = links.takeLocal()) {
+            rest.add(envelope);
+        }
+        gate.postpone(rest);
+    }
+
+    public long parkedFrames() {
+        return gate.size();
     }
 
     private boolean isFromAbandoned(Envelope envelope) {

@@ -25,9 +25,9 @@ public enum Space {
     OUTBOXES(5),
     /** (peer, 0): how far the link from it has got. */
     ARRIVALS(6),
-    /** (position, 0): a frame at the gate. */
+    /** (position, 0): a frame at the gate, or a lot of postponed ones. */
     PARKED(7),
-    /** (position, 0), (seam, 1) or (postponed position, 2): the latest frame that was parked for it. */
+    /** (position, 0), (seam, 1) or (postponed position, 2): the latest frame that was parked for it. (0, 5): how many follow the first of a lot. */
     OBSTACLES(8),
     /** (ticket, 0): a seam. */
     SEAMS(9),

@@ -30,8 +30,8 @@ public final class FrameScan {
         this.self = self;
     }
 
-    public Envelope parked(Decoder in) {
-        return Gate.Parked.read(self, in).envelope();
+    public List<Envelope> parked(Decoder in) {
+        return Gate.Parked.read(self, in).all();
     }
 
     /** A large bundle's frames come later, with their blob. */

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.stream;
 
+import dev.vatline.base.Versions;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -35,6 +38,14 @@ public final class Gate {
     private static final int FOR_LATER = 2;
     private static final int FOR_RELAY = 3;
     private static final int FOR_HOST = 4;
+
+    /** With no position, the key among the obstacles of how many frames are in the rows of others. */
+    private static final int FOLLOWERS = 5;
+
+    /** A lot starts at a position that is a multiple of this, and ends before the next. */
+    public static final int LOT_FRAMES = 256;
+
+    private static final int LOT_BYTES = 1 << 20;
 
     /** Among kernels that can reach each other, a frame leaves the gate sooner than this. */
     private static final long STUCK_MILLIS = 2_000;
@@ -79,20 +90,35 @@ public final class Gate {
      * A parked frame, and the position of the one that was parked before it for the same obstacle.
      *
      * @param relayedObject if it stands in for a frame that has been relayed: that one's object, if it is known
+     * @param followers if it starts a {@linkplain #postpone lot}: the frames at the next positions, which have no rows yet
      */
-    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle, long relayedObject) {
+    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle, long relayedObject, List<Envelope> followers) {
+        Parked(Envelope envelope, long next, Fact.Obstacle obstacle, long relayedObject) {
+            this(envelope, next, obstacle, relayedObject, List.of());
+        }
+
+        List<Envelope> all() {
+            return Stream.concat(Stream.of(envelope), followers.stream()).toList();
+        }
+
         void write(Encoder out) {
             envelope.write(out.name(envelope.position()));
             out.name(next).name(obstacle.subject()).flag(obstacle.isSeam()).number(obstacle.sinceMillis());
             out.name(relayedObject);
+            followers.forEach(follower -> follower.write(out));
         }
 
         static Parked read(int kernel, Decoder in) {
-            return new Parked(
+            Parked row = new Parked(
                     Envelope.read(kernel, in.name(), in),
                     in.name(),
                     new Fact.Obstacle(in.name(), in.flag(), in.number()),
-                    in.name());
+                    in.name(),
+                    new ArrayList<>());
+            for (long position = row.envelope.position() + 1; in.remaining() > 0; position++) {
+                row.followers.add(Envelope.read(kernel, position, in));
+            }
+            return row;
         }
     }
 
@@ -116,6 +142,8 @@ public final class Gate {
     /** How many tasks for the gate this leader has put on the agenda and not yet run. */
     private long releases;
 
+    private long followers;
+
     /** When the list of this kernel's own stuck frames was last begun anew. */
     private long ownListMillis;
 
@@ -137,6 +165,7 @@ public final class Gate {
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
         parked = store.table(Space.PARKED, Parked::write, in -> Parked.read(store.kernel(), in));
+        followers = Objects.requireNonNullElse(obstacles.peek(Position.NONE, FOLLOWERS), 0L);
     }
 
     /** Takes a frame that has not come before. Returns whether it passes, and then it must be acted on at once. */
@@ -156,12 +185,47 @@ public final class Gate {
         return passes;
     }
 
-    /** Takes the next frame of a link, and parks it for a later step whether it could pass or not. */
-    public void postpone(Envelope envelope) {
-        Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+    /**
+     * Takes the next frames that this kernel has sent to itself, and parks them for later steps whether they could pass or not.
+     * From version 5 they go in <em>lots</em> of one row each, and a later step gives a lot's frames their own rows.
+     */
+    public void postpone(List<Envelope> frames) {
+        Arrivals link = arrivals.editOrAdd(store.kernel(), 0, Arrivals::new);
+        for (int next = 0; next < frames.size(); ) {
+            Envelope first = frames.get(next++);
+            postpone(first, link);
+            if (first.position() % LOT_FRAMES == 0 && store.version() >= Versions.SECOND) {
+                List<Envelope> lot = new ArrayList<>();
+                for (long bytes = first.roughCost(); next < frames.size() && lot.size() < LOT_FRAMES - 1 && bytes < LOT_BYTES; ) {
+                    lot.add(frames.get(next++));
+                    bytes += lot.getLast().roughCost();
+                }
+                Parked row = Objects.requireNonNull(parked.peek(first.position(), 0));
+                parked.put(first.position(), 0, new Parked(first, row.next, row.obstacle, Names.NONE, lot));
+                countFollowers(link, lot.size());
+            }
+        }
+        link.received = Position.sequence(frames.getLast().position());
+    }
+
+    private void postpone(Envelope envelope, Arrivals link) {
         park(envelope, link, envelope.position(), FOR_LATER);
-        link.received = Position.sequence(envelope.position());
         schedule(Agenda.Kind.POSTPONED, envelope.position());
+    }
+
+    private void countFollowers(Arrivals link, int change) {
+        link.parked += change;
+        followers += change;
+        if (followers == 0) {
+            obstacles.remove(Position.NONE, FOLLOWERS);
+        } else {
+            obstacles.put(Position.NONE, FOLLOWERS, followers);
+        }
+    }
+
+    /** How many frames are parked. */
+    public long size() {
+        return parked.size() + followers;
     }
 
     /** Does one step of an agenda's task. Returns a frame if it now passes, and then it must be acted on at once. */
@@ -185,6 +249,11 @@ public final class Gate {
         }
         Arrivals link = Objects.requireNonNull(arrivals.edit(Position.sender(position), 0));
         link.parked--;
+        if (!frame.followers.isEmpty()) {
+            countFollowers(link, -frame.followers.size());
+            frame.all().forEach(envelope -> postpone(envelope, link));
+            return null;
+        }
         return tryToPass(frame.envelope, link, kind == FOR_HOST) ? frame.envelope : null;
     }
 
@@ -241,7 +310,7 @@ public final class Gate {
 
     /** About how many parked frames wait only for their turn, and not for a frame that has yet to come. */
     long movingFrames() {
-        return Math.min(parked.size(), releases * Grants.FRAMES_PER_RELEASE);
+        return followers + Math.min(parked.size(), releases * Grants.FRAMES_PER_RELEASE);
     }
 
     /**
@@ -269,7 +338,13 @@ public final class Gate {
         }
         return Position.sequence(position) <= link.received
                 && !gaps.covers(position, position)
-                && (link.parked == 0 || parked.peek(position, 0) == null);
+                && (link.parked == 0 || (parked.peek(position, 0) == null && !isInLot(position)));
+    }
+
+    private boolean isInLot(long position) {
+        long index = position % LOT_FRAMES;
+        Parked first = followers > 0 && Position.sender(position) == store.kernel() ? parked.peek(position - index, 0) : null;
+        return first != null && index <= first.followers.size();
     }
 
     /** Whether a position on a link into this kernel will never pass. */
@@ -372,7 +447,7 @@ public final class Gate {
         for (Key key : keys) {
             Parked frame = Objects.requireNonNull(parked.peek(key.major(), 0));
             boolean isRelayed = frame.envelope.frame() instanceof MoveFrame.Relayed;
-            if (!isOld(frame) || (isRelayed && frame.relayedObject == Names.NONE)) {
+            if (!isOld(frame) || !frame.followers.isEmpty() || (isRelayed && frame.relayedObject == Names.NONE)) {
                 return Position.sequence(key.major()) - 1;
             }
             stuck.add(

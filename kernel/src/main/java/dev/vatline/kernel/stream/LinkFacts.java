@@ -28,8 +28,7 @@ public final class LinkFacts {
                         .toList();
             case PARKED -> {
                 Gate.Parked parked = Gate.Parked.read(self, in);
-                yield List.of(Frames.at(
-                        space, Names.NONE, key.major(), parked.envelope().frame(), parked.obstacle()));
+                yield parked.all().stream().map(envelope -> Frames.at(space, Names.NONE, envelope.position(), envelope.frame(), parked.obstacle())).toList();
             }
             default -> List.of();
         };

@@ -41,7 +41,7 @@ public final class LinkSurvey {
                 rows, (key, in) -> highest.put(new Key(kernel, key.major()), Gate.Arrivals.read(in).received));
         Space.GAPS.forEach(rows, (key, in) -> gaps.put(new Key(kernel, key.major()), in.name()));
         Space.PARKED.forEach(
-                rows, (_, in) -> parked.add(Gate.Parked.read(kernel, in).envelope()));
+                rows, (_, in) -> parked.addAll(Gate.Parked.read(kernel, in).all()));
         Space.SEAMS.forEach(rows, (key, in) -> {
             Seams.Seam seam = Seams.Seam.read(in);
             seams.put(key.major(), new SeamState(kernel, seam.isClosed, seam.hasSpliced));

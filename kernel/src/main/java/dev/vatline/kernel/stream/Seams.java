@@ -1,5 +1,6 @@
 package dev.vatline.kernel.stream;
 
+import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Seams {
     private static final long NO_SPLICE = -1;
+    private static final int STEP_SEAMS = 512;
 
     static final class Seam {
         long calls;
@@ -35,8 +37,12 @@ public final class Seams {
         boolean isSevered;
 
         void write(Encoder out) {
+            write(out, awaitedCalls);
+        }
+
+        private void write(Encoder out, long awaited) {
             out.number(calls)
-                    .number(awaitedCalls - NO_SPLICE)
+                    .number(awaited - NO_SPLICE)
                     .flag(isClosed)
                     .flag(expectsSplice)
                     .flag(hasSpliced)
@@ -56,6 +62,37 @@ public final class Seams {
             return seam;
         }
     }
+
+    /** Hears of each seam that is made, changed or removed by a frame. */
+    public interface Listener {
+        void changed(long ticket, long object);
+    }
+
+    /** A search for the seams at some objects, a page at a time. */
+    public final class Search {
+        private final LongPredicate objects;
+        private long fromTicket;
+        private boolean isOver;
+
+        public Search(LongPredicate objects) {
+            this.objects = objects;
+        }
+
+        public boolean isOver() {
+            return isOver;
+        }
+
+        /** The tickets in the next page. That is longer by what its batch has added, so the search ends. */
+        public long[] next() {
+            int limit = STEP_SEAMS + seams.changedKeys().size();
+            List<Key> page = isOver ? List.of() : seams.keys(new Key(fromTicket, 0), Key.END, limit);
+            isOver = page.size() < limit;
+            fromTicket = isOver ? fromTicket : page.getLast().major() + 1;
+            return among(page, objects);
+        }
+    }
+
+    public Listener listener = (ticket, object) -> {};
 
     private final Agenda agenda;
     private final Table<Seam> seams;
@@ -87,7 +124,11 @@ public final class Seams {
 
     /** The tickets of the seams at some objects. It reads all the seams. */
     public long[] at(LongPredicate objects) {
-        return seams.allKeys().stream()
+        return among(seams.allKeys(), objects);
+    }
+
+    private long[] among(List<Key> keys, LongPredicate objects) {
+        return keys.stream()
                 .mapToLong(Key::major)
                 .filter(ticket -> objects.test(Objects.requireNonNull(seams.peek(ticket, 0)).object))
                 .toArray();
@@ -97,16 +138,22 @@ public final class Seams {
         return at(object -> object == Names.NONE).length > 0;
     }
 
-    /** Removes a seam whose object is leaving, and returns its row. A splice that waits for it goes after the object. */
-    public byte @Nullable [] handOver(long ticket) {
-        Seam seam = Objects.requireNonNull(seams.edit(ticket, 0));
-        if (seam.awaitedCalls != NO_SPLICE) {
-            seam.awaitedCalls = NO_SPLICE;
+    /** A seam's row for its object's next kernel, or null if it has gone. No splice waits there yet. */
+    public byte @Nullable [] copy(long ticket) {
+        Seam seam = seams.peek(ticket, 0);
+        if (seam == null) {
+            return null;
+        }
+        Encoder out = new Encoder(32);
+        seam.write(out, NO_SPLICE);
+        return out.finish();
+    }
+
+    /** Removes a seam whose object is not here. A splice that waits for it goes after the object. */
+    public void remove(long ticket) {
+        if (Objects.requireNonNull(seams.remove(ticket, 0)).awaitedCalls != NO_SPLICE) {
             agenda.add(Agenda.Kind.SEAM, ticket);
         }
-        byte[] row = seams.encoded(new Key(ticket, 0));
-        seams.remove(ticket, 0);
-        return row;
     }
 
     /** Whether a splice passes now. If not, the agenda gets a task when it can. */
@@ -125,6 +172,7 @@ public final class Seams {
     private Seam edit(long ticket, long object) {
         Seam seam = seams.editOrAdd(ticket, 0, Seam::new);
         seam.object = object == Names.NONE ? seam.object : object;
+        listener.changed(ticket, seam.object);
         return seam;
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -78,6 +79,11 @@ public final class Continuation {
     /** Keeps the message of a turn that failed. */
     public static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
+    }
+
+    /** Whether it is what a join has left that was {@linkplain Continuations#cancel cancelled}. */
+    boolean isCancelled() {
+        return object == Names.NONE && promises.length > 0;
     }
 
     Entry impliedEntry() {

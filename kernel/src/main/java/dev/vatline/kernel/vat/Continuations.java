@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Steps;
@@ -160,9 +161,11 @@ public final class Continuations {
         }
     }
 
+    /** Null for one that has been cancelled, too. */
     @Nullable
     public Continuation peek(long vat, long id) {
-        return continuations.peek(vat, id);
+        Continuation found = continuations.peek(vat, id);
+        return found == null || found.isCancelled() ? null : found;
     }
 
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
@@ -182,7 +185,7 @@ public final class Continuations {
         } else if (copy != null && old != null && copy.connection != old.connection) {
             connections.cancelAwaitCut(vat, old.connection, id);
             connections.awaitCut(vat, copy.connection, id);
-        } else if (copy == null && old != null) {
+        } else if (old != null && (copy == null || copy.isCancelled())) {
             stopWaiting(vat, id, old);
         }
     }
@@ -192,6 +195,25 @@ public final class Continuations {
         call.chain = chain;
         // The old one may be in a blob that the row no longer mentions.
         call.message = chain.first().value();
+    }
+
+    /**
+     * As {@link #drop}, for a turn, which can cancel any number. Once its step has dropped enough, a join leaves a row with no
+     * object, and a notice takes that away from its promises.
+     */
+    boolean cancel(long vat, long id) {
+        Continuation join = peek(vat, id);
+        if (join == null) {
+            return false;
+        }
+        if (join.promises.length < 2 || clists.canDrop(join.promises.length) || store.version() < Versions.SECOND) {
+            return drop(vat, id);
+        }
+        letGo(vat, id, join);
+        Value mentions = Value.EMPTY.withReferences(join.message.references());
+        continuations.put(vat, id, new Continuation(Names.NONE, mentions, join.promises, Act.Await.NEVER, null, false));
+        vats.notice(vat, id);
+        return true;
     }
 
     /** Removes a saved message that will never run, and returns whether there was one. */
@@ -228,11 +250,15 @@ public final class Continuations {
         }
         clists.unmention(vat, continuation.message.references());
         clists.unmention(vat, continuation.promises);
+        letGo(vat, id, continuation);
+        return continuation;
+    }
+
+    private void letGo(long vat, long id, Continuation continuation) {
         if (!continuation.sharesHold || sharedHolds.add(vat, continuation.object, -1) == 0) {
             exports.release(continuation.object, 1);
         }
         stopWaiting(vat, id, continuation);
-        return continuation;
     }
 
     /** Tells the first waiter of a settled promise. Returns its id if that was all that it lacked. */

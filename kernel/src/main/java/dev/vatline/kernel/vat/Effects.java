@@ -179,7 +179,7 @@ public record Effects(
             case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
             case Act.Cancel(long id) -> {
                 // If the step was parked, its retry finds nothing to run, and lets the rest go on.
-                if (continuations.drop(actor.vat(), id)) {
+                if (continuations.cancel(actor.vat(), id)) {
                     parkedTurns.retry(id);
                 }
             }
