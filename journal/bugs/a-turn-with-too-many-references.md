@@ -13,6 +13,6 @@ At the limit, nodes with 128 and 256 MiB each lived through both kinds of turn, 
 
 **Cost.** A turn within about a fifth above the limit may have got through before, on an idle node. A step that is refused is parked, and runs on a larger heap.
 
-**What stays.** Such turns in two kernels at once, or beside other heavy work, can still fill the heap. The [last resort](a-turn-stopped-leader-after-leader.md) then applies.
+**What stays.** Such turns in two kernels now [wait for each other](heavy-turns-filled-the-heap-together.md). One beside other heavy work can still fill the heap. The [last resort](a-turn-stopped-leader-after-leader.md) then applies.
 
 **Test.** `TurnReferencesTest`.

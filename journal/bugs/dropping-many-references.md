@@ -15,6 +15,7 @@ With lots of one name, random runs showed that this must not apply to a loop of 
 
 **Cost.** References past the first 1,024 are released a little later, and lots count as settled promises meanwhile. No format changes.
 
-**Left.** [Sending or saving as many](a-turn-with-too-many-references.md) is now refused. A turn that cancels joins on about a million promises, or drops over four million references, still touches all their rows at once. That is by arithmetic, and was not run.
+**Later.** [Sending or saving as many](a-turn-with-too-many-references.md) is now refused, and [cancelled joins](cancelled-joins-filled-a-batch.md) go in later steps too.
+Past four million mentions a step used to go back to the entries for all names, since lots take heap for each repeat. It now does so for only 65,536 names (`DropsTest`).
 
 **Test.** `ManyReferencesTest`.

@@ -20,6 +20,6 @@ The last three were shown on bare kernels, by the rows in one step.
 
 **Cost.** Some moves that used to work are refused: with 256 MiB, 150,000 small failed pipelines had moved, and the limit is about 40,000. A drain waits for such a vat until an operator has dealt with its failures.
 
-**What stays.** Seams and answers that come after the vat has stopped are not weighed. A cut connection's waits [go by the page too](cut-read-all-waits.md).
+**Later.** Seams and answers that come after the vat has stopped [have a bound too](a-cut-read-every-seam.md). A cut connection's waits [go by the page too](cut-read-all-waits.md).
 
 **Test.** `LongStepsTest`.

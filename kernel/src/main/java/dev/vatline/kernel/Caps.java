@@ -23,6 +23,9 @@ public record Caps(
         long nodeBytes) {
     public static final Caps DEFAULT = new Caps(64L << 20, 1L << 30, 16L << 30, 64 << 10, 1_000_000);
 
+    /** What a reference that a turn saves takes of the heap, until its batch ends. */
+    public static final int REFERENCE_BYTES = 580;
+
     /** What a node needs for itself, and for buffers whose size is fixed. */
     private static final long NODE_BYTES = 32 << 20;
 
@@ -60,7 +63,7 @@ public record Caps(
 
     /** How many different references a turn may save, or half as many send. More would fill even an idle node's heap. */
     public long turnReferences() {
-        return nodeBytes / 580;
+        return nodeBytes / REFERENCE_BYTES;
     }
 
     /** How many references the answers to a waiting message may bring it. One step delivers them all. */

@@ -30,6 +30,15 @@ public interface Pressure {
      */
     default void didHeavyWork(long costNanos, long bulkNanos) {}
 
+    /**
+     * Claims memory for a vat's heavy turn, until the present batch has committed. If that is refused, the vat must soon ask again.
+     *
+     * @param percent of what all the node's kernels have together
+     */
+    default boolean claimsHeap(long vat, int percent) {
+        return true;
+    }
+
     /** How long each peer should leave between its packets to this kernel. It is zero unless its loop is short of time. */
     default int packetGapMillis() {
         return 0;

@@ -104,16 +104,14 @@ class LongStepsTest {
         Machine source = script.rig.machines.get(1);
         long moved = stopWithBacklog(ann);
 
-        script.on("page", play -> play.returns(new Outcome.Data(padded("it", 3000))));
+        script.on("page", play -> play.returns(new Outcome.Data(padded("it", 400))));
         source.use(kernel -> kernel.retry(parked));
-        long[] before = {0};
-        script.rig.clock.runUntil("it had left", () -> {
-            boolean hasLeft = !source.kernel().takeDepartures().isEmpty();
-            before[0] = hasLeft ? before[0] : source.rows.writtenBytes();
-            return hasLeft;
-        });
+        script.rig.clock.runUntil("it had nearly left", () -> count(source, Space.STALLED_CALLS) < MANY / 10);
 
-        assertThat(source.rows.writtenBytes() - before[0]).as("what the cut wrote").isLessThan(200 * 3000);
+        assertThat(source.kernel().parkedTurns()).noneMatch(turn -> turn.id() == parked);
+        long[] bytes = {0};
+        Space.TICKETS.forEach(source.rows, (_, row) -> bytes[0] += row.remaining());
+        assertThat(bytes[0]).as("what the cut must send").isLessThan(200 * 400);
         client.await(moved);
         client.await(script.move(ann, 0, 1));
         script.finish();

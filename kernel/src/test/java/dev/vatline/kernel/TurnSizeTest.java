@@ -148,18 +148,34 @@ class TurnSizeTest {
         script.rig.raiseVersion();
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
+        prepare("promises", owner);
+        // Bob's packets are taken whole, and are no part of the turn.
+        script.rig.network.freeze(2, 1, 60_000);
         machine.crawlWithin(2500);
         try {
-            share("promises", owner, 120);
+            client.ask(ann, "share 120", bob);
+            machine.crash(10);
+            script.rig.clock.runFor(1000);
+            assertThat(script.kernel(1).census().heldFrames()).isPositive();
+            script.rig.clock.runUntil("all had passed", () -> script.kernel(1).census().heldFrames() == 0);
         } finally {
             machine.crawlWithin(Long.MAX_VALUE);
         }
 
+        script.rig.clock.runFor(60_000);
+        script.settle();
         assertThat(script.seen).hasSize(120);
     }
 
     /** Ann gives Bob, in each of many calls, the promise of a list of 100 references that the owner has made. */
     private Outcome share(String kind, long owner, int calls) {
+        prepare(kind, owner);
+        Outcome outcome = client.ask(ann, "share " + calls, bob);
+        script.settle();
+        return outcome;
+    }
+
+    private void prepare(String kind, long owner) {
         script.on("objects", play -> list(play, LongStream.range(0, 100).map(_ -> play.makeObject())));
         script.on("promises", play -> {
             List<Act.MakePromise> made =
@@ -174,9 +190,6 @@ class TurnSizeTest {
         client.ask(ann, "keep", list);
         script.settle();
 
-        Outcome outcome = client.ask(ann, "share " + calls, bob);
-        script.settle();
-        return outcome;
     }
 
     /** Ann is left with a promise for Bob that has come through 400 others, each of which the finder held meanwhile. */

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.node.drive.HeapBudget;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -71,6 +72,7 @@ import org.jspecify.annotations.Nullable;
  * one of: the {@link MapSync}, the comparison of clocks, and the {@link AdminRouter} and {@link AdminHandler}.
  */
 public final class Node implements Acceptor {
+    private final HeapBudget heap = new HeapBudget();
     private final Self self;
     private final NodeEnvironment machine;
     private final Loop firstLoop;
@@ -477,7 +479,7 @@ public final class Node implements Acceptor {
                 leadership.rows().put(skip.key(), skip.value());
             }
             Kernel kernel = opener.open(id, leadership.rows(), tuning.kernel());
-            return new KernelDriver(id, kernel, leadership, loop, time, outlet, recorder, opener.culprits()::stepEnded);
+            return new KernelDriver(id, kernel, leadership, loop, time, heap, outlet, recorder, opener.culprits()::stepEnded);
         }
 
         @Override

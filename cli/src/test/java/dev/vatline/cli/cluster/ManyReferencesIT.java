@@ -1,5 +1,8 @@
 package dev.vatline.cli.cluster;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.Properties;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
@@ -24,14 +27,15 @@ class ManyReferencesIT {
     private static final int KERNELS = 8;
     private static final int ROWS = 36;
     private static final int IN_A_ROW = 1_000;
-    private static final int ROUNDS = 10;
+    private static final int ROUNDS = 30;
+    private static final Duration PATIENCE = Duration.ofMillis(500);
 
     interface Leaf extends Remote {}
 
     interface Hoard extends Remote {
         Promise<Void> fill(int row);
 
-        Promise<Void> sendAll(Hoard to);
+        Promise<Void> sendAll(Hoard to, int round);
 
         Promise<Void> take(List<Leaf> leaves);
     }
@@ -52,11 +56,22 @@ class ManyReferencesIT {
         }
 
         @Override
-        public Promise<Void> sendAll(Hoard to) {
+        public Promise<Void> sendAll(Hoard to, int round) {
+            meetOthers("met in round " + round);
             return IntStream.range(0, ROWS)
                     .mapToObj(row -> to.take(rows.get(row)))
                     .toList()
                     .getLast();
+        }
+
+        /** Makes the turns of all kernels overlap. Each thread has its own static fields, so they count in a property. */
+        private static void meetOthers(String key) {
+            Properties shared = System.getProperties();
+            shared.merge(key, "x", (earlier, _) -> earlier + "x");
+            long endNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (shared.getProperty(key).length() < KERNELS && System.nanoTime() - endNanos < 0) {
+                LockSupport.parkNanos(100_000);
+            }
         }
 
         @Override
@@ -65,9 +80,7 @@ class ManyReferencesIT {
         }
     }
 
-    /** The turns' batches overlap only by chance, so it tries again and again, and is skipped if the node lives. */
     @Test
-    @ExpectedToFail("each turn is allowed the whole heap")
     void aNodeOutlivesSuchTurnsInAllItsKernelsAtOnce() throws Exception {
         ClusterPlan plan = ClusterPlan.of(1)
                 .kernelsPerNode(KERNELS)
@@ -81,15 +94,16 @@ class ManyReferencesIT {
                         .mapToObj(kernel -> filled(client, kernel))
                         .toList();
                 for (int round = 0; round < ROUNDS; round++) {
+                    int number = round;
                     List<Promise<Void>> sent = IntStream.range(0, KERNELS)
-                            .mapToObj(kernel -> hoards.get(kernel).sendAll(hoards.get((kernel + 1) % KERNELS)))
+                            .mapToObj(kernel -> hoards.get(kernel).sendAll(hoards.get((kernel + 1) % KERNELS), number))
                             .toList();
                     while (node.isRunning() && !sent.stream().allMatch(Promise::isSettled)) {
                         Thread.sleep(100);
                     }
                     assertThat(node.isRunning()).isTrue();
+                    sent.forEach(client::await);
                 }
-                abort("The node lived. If that is due to a fix, make this an ordinary test.");
             } finally {
                 client.abort();
             }

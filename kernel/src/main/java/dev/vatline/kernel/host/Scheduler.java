@@ -120,9 +120,13 @@ public record Scheduler(
         if (turns.timeWaits.has(vat.id)) {
             return false;
         }
+        if (turns.heapWaits.holdsUp(vat)) {
+            return true;
+        }
         if (heldTurns.has(vat.id)) {
             return parking.finishHeld(vat);
         }
+        vat.awaitedHeapBytes = 0;
         if (vat.isSession && sessions.step(vat.id)) {
             return true;
         }

@@ -52,6 +52,17 @@ public final class TurnSize {
     /** Shortens the long paths that lawful acts would send. Returns a failure if the acts are too heavy all the same. */
     public static Outcome.@Nullable Failure check(
             Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
+        return refusal(weigh(protocol, holder, acts, outcome, mostBytes), mostBytes);
+    }
+
+    public static Outcome.@Nullable Failure refusal(long bytes, long mostBytes) {
+        return bytes > mostBytes
+                ? Errors.overLimit("the memory in bytes for the references that are sent or awaited", bytes, mostBytes)
+                : null;
+    }
+
+    /** As {@link #check}, but returns their weight, or some weight over {@code mostBytes}. */
+    public static long weigh(Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
         TurnSize turnSize = new TurnSize(protocol, holder, mostBytes);
         long lastResult = Names.NONE;
         for (int i = 0; i < acts.size() && turnSize.bytes <= mostBytes; i++) {
@@ -70,10 +81,7 @@ public final class TurnSize {
             }
         }
         turnSize.addCopies(outcome.references());
-        return turnSize.bytes > mostBytes
-                ? Errors.overLimit(
-                        "the memory in bytes for the references that are sent or awaited", turnSize.bytes, mostBytes)
-                : null;
+        return turnSize.bytes;
     }
 
     /** Steps that each await one promise are bounded by the limit on saves. */

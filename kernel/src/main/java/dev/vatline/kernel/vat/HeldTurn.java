@@ -72,7 +72,7 @@ final class HeldTurn {
                         .sum();
     }
 
-    private static Value valueOf(Act act) {
+    static Value valueOf(Act act) {
         return switch (act) {
             case Act.Send send -> send.message();
             case Act.Resolve(long _, Outcome.Data(Value data)) -> data;

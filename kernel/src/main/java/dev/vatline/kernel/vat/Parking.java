@@ -244,6 +244,7 @@ public final class Parking {
             return false;
         }
         heldTurns.remove(vat.id);
+        vat.awaitedHeapBytes = 0;
         long object = held.actor.object();
         Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
         ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);

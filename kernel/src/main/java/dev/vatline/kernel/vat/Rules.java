@@ -211,9 +211,11 @@ public final class Rules {
     }
 
     private long[] notSavedBefore(long object, long[] references) {
-        if (references.length <= MANY_REFERENCES || object != actor.object()) {
-            return references;
-        }
+        return references.length <= MANY_REFERENCES || object != actor.object() ? references : notSavedBefore(rights, references);
+    }
+
+    /** Those that are not yet in the fields of the turn's object. */
+    static long[] notSavedBefore(Rights rights, long[] references) {
         long[] saved = rights.savedReferences().clone();
         Arrays.sort(saved);
         return Arrays.stream(references)

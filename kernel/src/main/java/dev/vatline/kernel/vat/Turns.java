@@ -50,6 +50,7 @@ public final class Turns {
     private final QuotaCheck quotas;
     public final HandOuts handOuts;
     public final TimeWaits timeWaits;
+    public final HeapWaits heapWaits;
 
     /** See {@link Delivery#idPrefix}. */
     public final long idPrefix;
@@ -88,6 +89,7 @@ public final class Turns {
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
+        heapWaits = new HeapWaits(store, caps);
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
@@ -296,6 +298,8 @@ public final class Turns {
         private boolean isHandingOut;
         private boolean hasReadTime;
         private boolean isOneWay;
+        private boolean lacksHeap;
+        private long heapBytes;
         private boolean isIdle;
         private @Nullable CallId callId;
         private @Nullable Value endedStep;
@@ -350,8 +354,12 @@ public final class Turns {
             return standIns == null ? turn : standIns.lighten(turn);
         }
 
+        /** Null too if the turn lacks the memory to be checked. */
         private Outcome.@Nullable Failure breachBy(Turn turn) {
             Outcome.Failure breach = standIns == null ? null : standIns.refusal();
+            if (breach == null && !claims(heapWaits.entryBytes(turn, object(), this))) {
+                return null;
+            }
             if (breach == null) {
                 breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             }
@@ -361,9 +369,18 @@ public final class Turns {
             if (breach == null && isOneWay && endedStep == null && isUndone(turn)) {
                 breach = quotas.checkKeeping(vat, message.sizeBytes());
             }
-            return breach != null
-                    ? breach
-                    : TurnSize.check(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
+            if (breach != null) {
+                return breach;
+            }
+            long bytes = TurnSize.weigh(protocol, vat.id, turn.acts(), turn.outcome(), caps.nodeBytes());
+            return claims(bytes) ? TurnSize.refusal(bytes, caps.nodeBytes()) : null;
+        }
+
+        /** A host's turn cannot wait. */
+        private boolean claims(long bytes) {
+            heapBytes = Math.max(heapBytes, bytes);
+            lacksHeap = !Names.isHost(object()) && !heapWaits.claims(vat, heapBytes);
+            return !lacksHeap;
         }
 
         /** The acts of a turn that would only load the object and save it again. They are never applied. */
@@ -397,10 +414,14 @@ public final class Turns {
         }
 
         /**
-         * Whether the turn is parked, or must be held. A host's turn reads too much of its kernel to wait, and times only how long
+         * Whether the turn is parked, must be held, or must run again. A host's turn reads too much of its kernel to wait, and times only how long
          * things last, which no correction of the time shortens.
          */
         boolean waits(Turn turn, boolean isSavedMessage) {
+            if (lacksHeap) {
+                vat.awaitedHeapBytes = heapBytes;
+                return true;
+            }
             boolean mayWait = !Names.isHost(object()) && !turn.isParked();
             boolean awaitsTime = mayWait && hasReadTime && timeWaits.startIfInDoubt(vat, turn);
             if (!awaitsTime && !(mayWait && HeldTurn.isNeeded(turn, store.partBytes()))) {
@@ -409,13 +430,14 @@ public final class Turns {
             }
             message = Value.EMPTY;
             if (!awaitsTime || !timeWaits.isOverfull()) {
+                vat.awaitedHeapBytes = heapBytes;
                 heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
             }
             return true;
         }
 
         private boolean approve(Turn held) {
-            boolean isStillLawful = breachBy(held) == null;
+            boolean isStillLawful = breachBy(held) == null && !lacksHeap;
             if (isStillLawful) {
                 noteSaved();
             }

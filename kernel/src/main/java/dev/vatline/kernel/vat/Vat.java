@@ -39,6 +39,9 @@ public final class Vat {
     /** Set by a turn that ends its slice. It is not stored. */
     public long pauseMillis;
 
+    /** What its last turn must {@linkplain HeapWaits claim} before it can take effect. It is not stored. */
+    public long awaitedHeapBytes;
+
     /** Saves a search, and is not stored. */
     Agenda.@Nullable Lane lane;
 

@@ -122,6 +122,7 @@ public final class KernelDriver {
             Leadership leadership,
             Loop loop,
             ClusterTime time,
+            HeapBudget heap,
             Outlet outlet,
             Recorder recorder,
             Supplier<@Nullable Runnable> afterStep) {
@@ -133,7 +134,7 @@ public final class KernelDriver {
         clock = new KernelClock(time, loop, this::queueStep);
         this.outlet = outlet;
         this.recorder = recorder;
-        pressure = new LoopPressure(loop, leadership, kernel, clients, clock);
+        pressure = new LoopPressure(loop, leadership, kernel, clients, clock, heap.new Seat());
 
         gathering = pressure.gathering;
         kernel.observe(recorder);
@@ -275,6 +276,7 @@ public final class KernelDriver {
     /** Drops the kernel. Nothing more leaves it, even if its batch commits. */
     public void stop() {
         isStopped = true;
+        pressure.heap.close();
         if (alarm != null) {
             alarm.cancel();
         }
@@ -402,7 +404,9 @@ public final class KernelDriver {
         loop.doze(gathering.cadenceNanos(), NAP_NANOS);
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
+        int claimed = pressure.heap.seal();
         Runnable committed = () -> {
+            pressure.heap.release(claimed);
             record.run();
             release(kept, then);
         };

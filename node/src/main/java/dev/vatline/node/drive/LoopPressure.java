@@ -30,6 +30,8 @@ final class LoopPressure implements Pressure {
     /** For clients' large packets. */
     final Portion clientPortion = new Portion(this::nanos);
 
+    final HeapBudget.Seat heap;
+
     private final LongSupplier clock;
 
     private final BooleanSupplier isLogStrained;
@@ -53,7 +55,9 @@ final class LoopPressure implements Pressure {
             Leadership leadership,
             Kernel kernel,
             Map<Long, KernelDriver.Client> clients,
-            TimeWitness witness) {
+            TimeWitness witness,
+ HeapBudget.Seat heap) {
+        this.heap = heap;
         this.witness = witness;
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;
@@ -132,6 +136,11 @@ final class LoopPressure implements Pressure {
     @Override
     public void didHeavyWork(long costNanos, long bulkNanos) {
         portion.spend(costNanos, bulkNanos);
+    }
+
+    @Override
+    public boolean claimsHeap(long vat, int percent) {
+        return heap.claim(vat, percent, nanos());
     }
 
     @Override
