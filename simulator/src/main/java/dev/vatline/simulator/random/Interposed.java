@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import java.util.List;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
@@ -10,19 +11,27 @@ final class Interposed {
     private Interposed() {}
 
     static <T> T around(Class<T> type, T target, String methodName, UnaryOperator<Object[]> change) {
-        return interpose(type, target, methodName, change, _ -> {});
+        return interpose(type, target, List.of(methodName), change, _ -> {});
     }
 
     static <T> T after(Class<T> type, T target, String methodName, Consumer<Object> see) {
-        return interpose(type, target, methodName, UnaryOperator.identity(), see);
+        return interpose(type, target, List.of(methodName), UnaryOperator.identity(), see);
+    }
+
+    static <T> T during(Class<T> type, T target, List<String> methodNames, Runnable before, Runnable after) {
+        UnaryOperator<Object[]> start = arguments -> {
+            before.run();
+            return arguments;
+        };
+        return interpose(type, target, methodNames, start, _ -> after.run());
     }
 
     private static <T> T interpose(
-            Class<T> type, T target, String methodName, UnaryOperator<Object[]> change, Consumer<Object> see) {
+            Class<T> type, T target, List<String> methodNames, UnaryOperator<Object[]> change, Consumer<Object> see) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
-                        if (!method.getName().equals(methodName)) {
+                        if (!methodNames.contains(method.getName())) {
                             return method.invoke(target, arguments);
                         }
                         Object result = method.invoke(target, change.apply(arguments));

@@ -73,7 +73,8 @@ final class Recorder {
     /** Opens a kernel whose turns are recorded. */
     Kernel open(int id, Rows rows, Programs programs, Settings settings, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
-        Kernel kernel = Kernel.open(id, rows, watch(programs, rows, own, trueTime), settings);
+        StepBudget budget = new StepBudget(rows);
+        Kernel kernel = budget.around(Kernel.open(id, budget, watch(programs, rows, own, trueTime), settings));
         if (marksPackets) {
             kernel = earlyPackets.watch(id, kernel, own, () -> save(new Step("kernel", 0, List.of()), rows, own));
         }
