@@ -5,7 +5,7 @@ All that a step touches stays in the heap until its batch ends. A step that is n
 ## The rule, and its check
 
 A walk takes a page, and something saved stands for the rest: mail, a task or a move's phase. A search that only reads may keep its place in memory, if what waits for it is saved.
-The kernel's rig can hold each step to a budget of rows (`Machine.crawlWithin`). `BacklogsTest` does so with a new leader and a backlog that is larger. Random runs do not, since their backlogs are smaller than a page.
+The kernel's rig can hold each step to a budget of rows (`Machine.crawlWithin`). `BacklogsTest` does so with a new leader and a backlog that is larger. The simulator's random runs fail any call into a kernel that reads over 2,500 rows (`StepBudget`). But their backlogs are smaller than a page, so that finds only a runaway.
 
 ## The scans and loops
 
@@ -18,7 +18,14 @@ The list comes from searching the kernel for scans with no limit and for `while`
 | `Repairing.sweep` | The gate | [Pages](bugs/abandon-read-the-whole-gate.md), each in its own step from version 5 |
 | `Gate.isReleasingAfter` | Awaited positions | Pages |
 | `RowShipping.sendWaits` | Waits for room | [Pages](bugs/a-move-read-every-wait-for-room.md) from version 5, and a refusal before |
-| `RowShipping.sendCut` | Kept chains | Weighed before the vat stops |
+| `RowShipping.sendCut` | Kept chains | Weighed before the vat stops, and they grow no more |
+| `Seams.Search` | A moving vat's seams | [Pages](bugs/a-cut-read-every-seam.md), from version 5 |
+| `Continuations.cancel` | The promises of cancelled joins | [One join in a step](bugs/cancelled-joins-filled-a-batch.md), from version 5 |
+| `Transit.collect` | The answers that a waiting message has taken | [Its room](bugs/a-waiting-call-took-a-stream-in-one-step.md), from version 5 |
+| `Gate.postpone` | A turn's further local frames | [One row for 256](bugs/a-turns-local-frames-filled-its-batch.md), from version 5 |
+| `SettledValues` | A stream that a turn sends | The references that it may send. The turn then fails. |
+| `Loops` | The settled promises that an answer leads to | Half as many. A longer ring is not freed. |
+| `Gaps` | Missing stretches, as a leader opens | The senders' `HeavyRuns`, and a window |
 | `GraphCut` | Objects, waits and edges | [An eighth of the heap](bugs/the-search-for-cycles-filled-the-heap.md) |
 | `Router.endStep`, `Drops` | Local frames, dropped references | 2,048 and 1,024 in a step |
 | `Router.receive`, `Outbox`, `Events`, `HeavyRuns` | What came or is acknowledged | A packet, or a window |
@@ -28,12 +35,4 @@ The list comes from searching the kernel for scans with no limit and for `while`
 
 ## What still grows
 
-| Where | Over | Test that is expected to fail |
-|---|---|---|
-| `RowShipping.sendCut` | Seams that came after the vat stopped | `LongStepsTest.aCutIsWithinTheLimit*` |
-| `Continuations.take` | The promises of all joins that a turn cancels | `BacklogsTest.aTurnCancelsManyJoins` |
-| `Transit.collect` | A stream that grew while a call with its head waited | `BacklogsTest.aCallHasWaited*` |
-
-By reading alone, so do these: `Loops` and `SettledValues` over a stream that a vat holds, `Drops` past four million references, a session's labels in `SessionRows.published` and `Claims`, and `Gaps` as a leader opens.
-
-For seams, a search by the page would leave only the vat's own in the cut. To wait until those are few could last for ever, since the stopped vat may be the holder that must close them.
+By reading alone: a named session's labels, which `SessionRows.published` and `Claims` read whole as an incarnation begins or ends. And the lots of `Drops` take 8 bytes in a row for each mention that a turn drops.

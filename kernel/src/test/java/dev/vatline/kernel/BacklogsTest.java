@@ -41,6 +41,17 @@ class BacklogsTest {
         script.on("round", play -> play.tell(play.self(), "keep", play.call(play.self(), value("lend"))));
         script.on("use", play -> play.tell(play.delivery.state().references()[0], "call"));
         script.on("nothing", _ -> {});
+        script.on("start", play -> {
+            Act.MakePromise head = play.makePromise();
+            play.tell(play.argument(0), "stream", head.promise());
+            play.act(new Act.Save(play.self(), value("", head.resolver())));
+        });
+        script.on("grow", play -> {
+            Act.MakePromise next = play.makePromise();
+            long last = play.delivery.state().references()[0];
+            play.act(new Act.Resolve(last, new Outcome.Data(value("link", next.promise()))));
+            play.act(new Act.Save(play.self(), value("", next.resolver())));
+        });
     }
 
     @Test
@@ -291,17 +302,6 @@ class BacklogsTest {
         raiseTo(Versions.SECOND);
         long ann = script.vat("ann", 1);
         long carol = script.vat("carol", 2);
-        script.on("start", play -> {
-            Act.MakePromise head = play.makePromise();
-            play.tell(play.argument(0), "stream", head.promise());
-            play.act(new Act.Save(play.self(), value("", head.resolver())));
-        });
-        script.on("grow", play -> {
-            Act.MakePromise next = play.makePromise();
-            long last = play.delivery.state().references()[0];
-            play.act(new Act.Resolve(last, new Outcome.Data(value("link", next.promise()))));
-            play.act(new Act.Save(play.self(), value("", next.resolver())));
-        });
         client.tell(carol, "park");
         script.settle();
         client.ask(ann, "start", carol);
@@ -312,6 +312,36 @@ class BacklogsTest {
         mend(2);
 
         assertThat(script.seen).containsExactly("stream");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"give", "hear"})
+    void aVatThatHoldsALongStreamDoesNotReadItAll(String use) {
+        long ann = script.vat("ann", 0);
+        long carol = script.vat("carol", 1);
+        long bob = script.vat("bob", 2);
+        script.on("stream", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.on("give", play -> play.tell(play.argument(0), "keep", play.delivery.state().references()));
+        script.on("wrap", play -> play.returns(new Outcome.Data(play.delivery.state())));
+        script.on("hear", play -> play.await(play.call(play.argument(0), value("wrap")), value("heard")));
+        client.ask(ann, "start", carol);
+        script.settle();
+        client.ask(carol, "give", bob);
+        script.settle();
+        script.rig.network.freeze(0, 2, 100_000_000);
+        IntStream.range(0, MANY).forEach(_ -> {
+            client.ask(ann, "grow");
+            script.rig.clock.runFor(5);
+        });
+        script.rig.clock.runFor(10_000);
+        assertThat(script.kernel(1).census().settledPromises()).isGreaterThanOrEqualTo(MANY);
+
+        // A turn may send about 4,500 references with this heap.
+        withinBudget(1).crawlWithin(2 * BUDGET_ROWS);
+        Outcome outcome = client.ask(carol, use, bob);
+        script.rig.clock.runFor(1000);
+
+        assertThat(outcome + " " + script.seen).contains(use.equals("give") ? "TooLarge" : "heard");
     }
 
     /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */

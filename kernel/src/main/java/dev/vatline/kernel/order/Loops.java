@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frees settled promises whose values mention each other and that nothing else mentions. Such a loop lies within one
  * c-list, so it is found there, by trial deletion. Only entries that were seen to be near a loop pay for that.
+ *
+ * @param mostEntries a search gives up after this many, since they all stay in the heap. Such a loop is not freed.
  */
-public record Loops(CLists clists) {
+public record Loops(CLists clists, long mostEntries) {
     private record Visit(long promise, Iterator<Long> inside) {}
 
     /** Marks what can be reached from promises that have just settled, if there is a loop in it. */
@@ -30,7 +32,7 @@ public record Loops(CLists clists) {
         Deque<Visit> path = new ArrayDeque<>();
         path.push(new Visit(Names.NONE, Arrays.stream(promises).iterator()));
         boolean hasLoop = false;
-        while (!path.isEmpty()) {
+        while (!path.isEmpty() && seen.size() < mostEntries) {
             if (!path.element().inside.hasNext()) {
                 onPath.remove(path.pop().promise);
                 continue;
@@ -51,6 +53,9 @@ public record Loops(CLists clists) {
     void cut(long holder, long promise) {
         Map<Long, Long> innerMentions = new LinkedHashMap<>(Map.of(promise, 0L));
         for (Deque<Long> pending = new ArrayDeque<>(List.of(promise)); !pending.isEmpty(); ) {
+            if (innerMentions.size() > mostEntries) {
+                return;
+            }
             for (long next : inside(holder, pending.poll())) {
                 if (innerMentions.merge(next, 1L, Long::sum) == 1 && next != promise) {
                     pending.add(next);

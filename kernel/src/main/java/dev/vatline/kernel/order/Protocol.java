@@ -71,7 +71,7 @@ public final class Protocol {
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
-        Loops loops = new Loops(clists);
+        Loops loops = new Loops(clists, settings.caps().turnReferences() / 4);
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
         retirement =
                 new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen);

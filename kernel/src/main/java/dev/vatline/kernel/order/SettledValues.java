@@ -25,9 +25,28 @@ public final class SettledValues {
         return value.sizeBytes() + withCopies > Limits.FRAME_BYTES - SPARE_BYTES;
     }
 
-    /** A message's size with the values of its settled promises, or some size over the limit on that. */
+    /** A message's size with its references' copies and its settled promises' values, or some size over the limit on that. */
     public static long messageBytes(Value message, LongFunction<@Nullable Outcome> outcomes) {
-        return message.sizeBytes() + sizeUpTo(message.references(), outcomes, Limits.FRAME_BYTES);
+        long total = message.sizeBytes();
+        long flatBytes = total + (long) Copy.FIXED_BYTES * message.references().length;
+        if (flatBytes <= Limits.FRAME_BYTES && !hasPromise(message.references())) {
+            return flatBytes;
+        }
+        Set<Long> seen = new HashSet<>();
+        Deque<long[]> pending = new ArrayDeque<>(1);
+        for (long[] names = message.references(); names != null && total <= Limits.FRAME_BYTES; names = pending.poll()) {
+            for (long name : names) {
+                if (seen.add(name)) {
+                    total += Copy.FIXED_BYTES;
+                    Outcome outcome = Names.isPromise(name) ? outcomes.apply(name) : null;
+                    if (outcome != null) {
+                        total += outcome.sizeBytes();
+                        pending.add(outcome.references());
+                    }
+                }
+            }
+        }
+        return total;
     }
 
     /**

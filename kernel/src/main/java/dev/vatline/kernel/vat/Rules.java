@@ -64,6 +64,7 @@ public final class Rules {
     private @Nullable NameIndex roots;
     private Map<Long, Outcome.Failure> bornFailed = Map.of();
     private long mentions;
+    private long carried;
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
 
@@ -233,8 +234,18 @@ public final class Rules {
     private void carry(long[] references) {
         requireFew(references, true);
         if (references.length > 0 && breach == null && sizeBytes <= caps.turnBytes()) {
-            sizeBytes += SettledValues.sizeBytes(references, this::settled, Limits.SHARED_BYTES);
+            carried = 0;
+            sizeBytes += SettledValues.sizeBytes(references, this::carried, Limits.SHARED_BYTES);
         }
+    }
+
+    /** Ends the walk through a stream that has more links than a turn may send. */
+    private @Nullable Outcome carried(long promise) {
+        Outcome outcome = breach == null ? settled(promise) : null;
+        if (outcome != null && !made.contains(promise) && ++carried > caps.turnReferences() / 2) {
+            breach = Errors.tooManyReferences(caps.turnReferences());
+        }
+        return outcome;
     }
 
     private @Nullable Outcome settled(long promise) {
