@@ -35,4 +35,4 @@ The list comes from searching the kernel for scans with no limit and for `while`
 
 ## What still grows
 
-By reading alone: a named session's labels, which `SessionRows.published` and `Claims` read whole as an incarnation begins or ends. And the lots of `Drops` take 8 bytes in a row for each mention that a turn drops.
+A named session's labels, which `SessionRows.published` and `Claims` read whole as an incarnation begins or ends (`BacklogsTest.aClientWithManyLabels*` is expected to fail). By reading alone, the lots of `Drops` take 8 bytes in a row for each mention that a turn drops.

@@ -14,7 +14,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Long steps | [Two scans](bounded-steps.md#what-still-grows) lack a bound. Clients' requests and hosts' turns claim nothing from the [node's budget](bugs/heavy-turns-filled-the-heap-together.md), so heavy ones in several kernels may fill the heap. |
-| Postponed frames | If a step may act on only four of its local frames, random runs leave settled promises in sessions. A request with over 2,000 such frames may do the same. |
 | Compaction | A node that is killed during one may keep its disk full. |
 | `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.wire.session.Event;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -317,6 +318,7 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(strings = {"give", "hear"})
     void aVatThatHoldsALongStreamDoesNotReadItAll(String use) {
+        raiseTo(Versions.SECOND);
         long ann = script.vat("ann", 0);
         long carol = script.vat("carol", 1);
         long bob = script.vat("bob", 2);
@@ -342,6 +344,21 @@ class BacklogsTest {
         script.rig.clock.runFor(1000);
 
         assertThat(outcome + " " + script.seen).contains(use.equals("give") ? "TooLarge" : "heard");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a session's labels are read all at once", withExceptions = AssertionError.class)
+    void aClientWithManyLabelsComesBack() {
+        Caller first = script.caller(1, "worker", true);
+        long object = first.export();
+        IntStream.range(0, MANY).forEach(label -> first.send(new Act.Publish("label " + label, object)));
+        script.settle();
+        withinBudget(1);
+
+        Caller second = script.caller(1, "worker", true);
+        script.settle();
+
+        assertThat(second.events(Event.Published.class)).hasSize(MANY);
     }
 
     /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */

@@ -26,6 +26,7 @@ public final class Continuation {
     private static final int IMPLIES_ENTRY = 2;
     private static final int HAS_MOVED = 4;
     private static final int SHARES_HOLD = 8;
+    private static final int IS_CANCELLED = 16;
 
     public final long object;
     public Value message;
@@ -53,6 +54,9 @@ public final class Continuation {
     /** Whether it is among those that keep its object alive {@linkplain dev.vatline.kernel.store.StepCounts together}. */
     boolean sharesHold;
 
+    /** Whether it is what a join has left that was {@linkplain Continuations#cancel cancelled}. */
+    boolean isCancelled;
+
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     public int connection = NO_CONNECTION;
 
@@ -79,11 +83,6 @@ public final class Continuation {
     /** Keeps the message of a turn that failed. */
     public static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
-    }
-
-    /** Whether it is what a join has left that was {@linkplain Continuations#cancel cancelled}. */
-    boolean isCancelled() {
-        return object == Names.NONE && promises.length > 0;
     }
 
     Entry impliedEntry() {
@@ -118,7 +117,7 @@ public final class Continuation {
                 .tag((isCall ? IS_CALL : 0)
                         | (impliesEntry ? IMPLIES_ENTRY : 0)
                         | (hasMoved ? HAS_MOVED : 0)
-                        | (sharesHold ? SHARES_HOLD : 0))
+                        | (sharesHold ? SHARES_HOLD : 0) | (isCancelled ? IS_CANCELLED : 0))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
@@ -134,12 +133,13 @@ public final class Continuation {
         long[] promises = in.names();
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
-        int flags = in.below(2 * SHARES_HOLD);
+        int flags = in.below(2 * IS_CANCELLED);
         Continuation continuation =
                 new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
         continuation.hasMoved = (flags & HAS_MOVED) != 0;
         continuation.sharesHold = (flags & SHARES_HOLD) != 0;
+        continuation.isCancelled = (flags & IS_CANCELLED) != 0;
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();

@@ -165,7 +165,7 @@ public final class Continuations {
     @Nullable
     public Continuation peek(long vat, long id) {
         Continuation found = continuations.peek(vat, id);
-        return found == null || found.isCancelled() ? null : found;
+        return found == null || found.isCancelled ? null : found;
     }
 
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
@@ -185,7 +185,7 @@ public final class Continuations {
         } else if (copy != null && old != null && copy.connection != old.connection) {
             connections.cancelAwaitCut(vat, old.connection, id);
             connections.awaitCut(vat, copy.connection, id);
-        } else if (old != null && (copy == null || copy.isCancelled())) {
+        } else if (old != null && (copy == null || copy.isCancelled)) {
             stopWaiting(vat, id, old);
         }
     }
@@ -211,7 +211,9 @@ public final class Continuations {
         }
         letGo(vat, id, join);
         Value mentions = Value.EMPTY.withReferences(join.message.references());
-        continuations.put(vat, id, new Continuation(Names.NONE, mentions, join.promises, Act.Await.NEVER, null, false));
+        Continuation rest = new Continuation(Names.NONE, mentions, join.promises, Act.Await.NEVER, null, false);
+        rest.isCancelled = true;
+        continuations.put(vat, id, rest);
         vats.notice(vat, id);
         return true;
     }
