@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import dev.vatline.wire.session.Event;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -16,6 +15,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -281,7 +281,8 @@ class BacklogsTest {
             play.act(new Act.Await(joins.getLast(), play.self(), value("all", results), results, 500, deadlineMillis));
         });
         script.on("cancel", play -> joins.forEach(id -> play.act(new Act.Cancel(id))));
-        IntStream.range(0, 6).forEach(i -> client.ask(joiner, i % 2 == 0 ? "join 20000" : "join 9000000", queue.promise()));
+        IntStream.range(0, 6)
+                .forEach(i -> client.ask(joiner, i % 2 == 0 ? "join 20000" : "join 9000000", queue.promise()));
         client.tell(joiner, "park");
         script.rig.clock.runFor(30_000);
 
@@ -323,7 +324,10 @@ class BacklogsTest {
         long carol = script.vat("carol", 1);
         long bob = script.vat("bob", 2);
         script.on("stream", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
-        script.on("give", play -> play.tell(play.argument(0), "keep", play.delivery.state().references()));
+        script.on(
+                "give",
+                play -> play.tell(
+                        play.argument(0), "keep", play.delivery.state().references()));
         script.on("wrap", play -> play.returns(new Outcome.Data(play.delivery.state())));
         script.on("hear", play -> play.await(play.call(play.argument(0), value("wrap")), value("heard")));
         client.ask(ann, "start", carol);

@@ -1,12 +1,12 @@
 package dev.vatline.kernel;
 
-import dev.vatline.base.Names;
-import dev.vatline.wire.Act;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +15,15 @@ class HeapWaitsTest {
     private final Script script = new Script(Settings.DEFAULT.with(Caps.DEFAULT.forHeap(45 << 20, 1)));
 
     @ParameterizedTest
-    @CsvSource({"free, 9, 0", "crash, 9, 0", "move, 9, 0", "free, 140000, 0", "free, 140000, 2", "crash, 140000, 2", "move, 140000, 2"})
+    @CsvSource({
+        "free, 9, 0",
+        "crash, 9, 0",
+        "move, 9, 0",
+        "free, 140000, 0",
+        "free, 140000, 2",
+        "crash, 140000, 2",
+        "move, 140000, 2"
+    })
     void aHeavyTurnWaitsForMemoryAndThenTakesEffectOnceAndInOrder(String ending, int paddingBytes, int firstGrants) {
         long ann = script.vat("ann", 1);
         long neighbour = script.vat("neighbour", 1);
@@ -29,7 +37,8 @@ class HeapWaitsTest {
             }
         }));
         script.on("heavy", play -> {
-            long[] objects = LongStream.range(0, 4000).map(_ -> play.makeObject()).toArray();
+            long[] objects =
+                    LongStream.range(0, 4000).map(_ -> play.makeObject()).toArray();
             play.act(new Act.Send(play.argument(0), padded("first", paddingBytes, objects), Names.NONE));
         });
         script.on("light", play -> play.tell(play.argument(0), "second"));

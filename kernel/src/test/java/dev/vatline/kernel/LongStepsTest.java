@@ -22,7 +22,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a step touches stays in the heap until its batch ends, so no step may grow with what a vat has saved. */
 class LongStepsTest {
@@ -62,7 +61,8 @@ class LongStepsTest {
         offerPromises(ann);
         script.on("park", Play::parks);
         client.tell(ann, "park");
-        IntStream.range(0, MANY / 1000).forEach(lot -> client.tell(ann, "resolve " + lot * 1000, areItsOwn ? bob : ann));
+        IntStream.range(0, MANY / 1000)
+                .forEach(lot -> client.tell(ann, "resolve " + lot * 1000, areItsOwn ? bob : ann));
         script.settle();
         long parked = script.kernel(1).parkedTurns().getFirst().id();
         Machine source = script.rig.machines.get(1);
@@ -77,7 +77,9 @@ class LongStepsTest {
         // A new leader has none of them in memory.
         source.crash(10);
         source.crawlWithin(Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
-        script.rig.clock.runUntil("it had left", () -> source.isUp() && !source.kernel().takeDepartures().isEmpty());
+        script.rig.clock.runUntil(
+                "it had left",
+                () -> source.isUp() && !source.kernel().takeDepartures().isEmpty());
         source.crawlWithin(Long.MAX_VALUE);
 
         assertThat(client.await(moved)).isInstanceOf(Outcome.Data.class);
@@ -124,7 +126,8 @@ class LongStepsTest {
         IntStream.range(0, MANY).forEach(_ -> client.send(new Act.Send(vat, padded("later", 3000), Names.NONE)));
         script.settle();
         long moved = script.move(vat, 1, 0);
-        script.rig.clock.runUntil("it had stopped", () -> count(script.rig.machines.get(1), Space.STALLED_CALLS) < MANY);
+        script.rig.clock.runUntil(
+                "it had stopped", () -> count(script.rig.machines.get(1), Space.STALLED_CALLS) < MANY);
         script.on("park", _ -> {});
         return moved;
     }
@@ -257,7 +260,8 @@ class LongStepsTest {
                 "resolve",
                 play -> resolvers
                         .subList(play.number(), play.number() + 1000)
-                        .forEach(resolver -> play.act(new Act.Resolve(resolver, new Outcome.Reference(play.argument(0))))));
+                        .forEach(resolver ->
+                                play.act(new Act.Resolve(resolver, new Outcome.Reference(play.argument(0))))));
         for (int done = 0; done < MANY; done += 1000) {
             client.ask(ann, "offer", holder);
         }

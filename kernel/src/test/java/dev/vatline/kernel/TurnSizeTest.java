@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One turn makes many small calls, and the kernel adds something large to each. */
 class TurnSizeTest {
@@ -157,7 +156,8 @@ class TurnSizeTest {
             machine.crash(10);
             script.rig.clock.runFor(1000);
             assertThat(script.kernel(1).census().heldFrames()).isPositive();
-            script.rig.clock.runUntil("all had passed", () -> script.kernel(1).census().heldFrames() == 0);
+            script.rig.clock.runUntil(
+                    "all had passed", () -> script.kernel(1).census().heldFrames() == 0);
         } finally {
             machine.crawlWithin(Long.MAX_VALUE);
         }
@@ -189,7 +189,6 @@ class TurnSizeTest {
         list = client.call(owner, value(kind));
         client.ask(ann, "keep", list);
         script.settle();
-
     }
 
     /** Ann is left with a promise for Bob that has come through 400 others, each of which the finder held meanwhile. */

@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import dev.vatline.node.drive.HeapBudget;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -22,6 +21,7 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
+import dev.vatline.node.drive.HeapBudget;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
@@ -479,7 +479,8 @@ public final class Node implements Acceptor {
                 leadership.rows().put(skip.key(), skip.value());
             }
             Kernel kernel = opener.open(id, leadership.rows(), tuning.kernel());
-            return new KernelDriver(id, kernel, leadership, loop, time, heap, outlet, recorder, opener.culprits()::stepEnded);
+            return new KernelDriver(
+                    id, kernel, leadership, loop, time, heap, outlet, recorder, opener.culprits()::stepEnded);
         }
 
         @Override

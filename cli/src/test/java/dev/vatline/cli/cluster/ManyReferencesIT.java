@@ -1,10 +1,6 @@
 package dev.vatline.cli.cluster;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.Properties;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
@@ -15,11 +11,13 @@ import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Turns that each send over half of the references that a node with a small heap allows. */
 class ManyReferencesIT {

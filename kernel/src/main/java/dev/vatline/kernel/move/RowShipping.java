@@ -1,12 +1,5 @@
 package dev.vatline.kernel.move;
 
-import org.jspecify.annotations.Nullable;
-import dev.vatline.kernel.order.Export;
-import dev.vatline.kernel.stream.Seams;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.HashMap;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -15,12 +8,14 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.CopiedRow;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Seams;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.MoveOut;
@@ -28,10 +23,15 @@ import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.RowWalk;
 import dev.vatline.kernel.vat.Vats;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a leaving vat's rows to its target. */
 public final class RowShipping {

@@ -1,7 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.kernel.vat.Continuation;
-import dev.vatline.kernel.stream.Seams;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
@@ -14,6 +12,8 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Seams;
+import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.MoveOut;
@@ -234,11 +234,12 @@ public final class VatRows {
     }
 
     private boolean clear(long vat, RowWalk walk, Consumer<byte[]> beforeDeleting) {
-        boolean isCleared = clearSeams(vat) && walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
-            beforeDeleting.accept(key);
-            write(vat, new CopiedRow(key, null), Homes.NOWHERE);
-            return 0;
-        });
+        boolean isCleared = clearSeams(vat)
+                && walk(vat, SAVED.reversed(), walk, CLEARED_PAGES * pageBytes, key -> {
+                    beforeDeleting.accept(key);
+                    write(vat, new CopiedRow(key, null), Homes.NOWHERE);
+                    return 0;
+                });
         if (isCleared) {
             seamsToClear.remove(vat);
         }

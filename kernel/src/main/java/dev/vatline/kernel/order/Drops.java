@@ -1,9 +1,9 @@
 package dev.vatline.kernel.order;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.vatline.base.Names;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Bounds the mentions that one step takes away. Each changes a few rows, which stay in the heap until the batch ends, and

@@ -1,7 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -15,6 +13,8 @@ import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.stream.Seams;
 import dev.vatline.kernel.turn.Errors;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

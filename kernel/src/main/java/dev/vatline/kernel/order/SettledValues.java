@@ -34,7 +34,9 @@ public final class SettledValues {
         }
         Set<Long> seen = new HashSet<>();
         Deque<long[]> pending = new ArrayDeque<>(1);
-        for (long[] names = message.references(); names != null && total <= Limits.FRAME_BYTES; names = pending.poll()) {
+        for (long[] names = message.references();
+                names != null && total <= Limits.FRAME_BYTES;
+                names = pending.poll()) {
             for (long name : names) {
                 if (seen.add(name)) {
                     total += Copy.FIXED_BYTES;

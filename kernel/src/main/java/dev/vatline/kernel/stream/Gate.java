@@ -1,11 +1,9 @@
 package dev.vatline.kernel.stream;
 
-import dev.vatline.base.Versions;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Call;
@@ -16,6 +14,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -196,7 +196,8 @@ public final class Gate {
             postpone(first, link);
             if (first.position() % LOT_FRAMES == 0 && store.version() >= Versions.SECOND) {
                 List<Envelope> lot = new ArrayList<>();
-                for (long bytes = first.roughCost(); next < frames.size() && lot.size() < LOT_FRAMES - 1 && bytes < LOT_BYTES; ) {
+                for (long bytes = first.roughCost();
+                        next < frames.size() && lot.size() < LOT_FRAMES - 1 && bytes < LOT_BYTES; ) {
                     lot.add(frames.get(next++));
                     bytes += lot.getLast().roughCost();
                 }
@@ -343,7 +344,8 @@ public final class Gate {
 
     private boolean isInLot(long position) {
         long index = position % LOT_FRAMES;
-        Parked first = followers > 0 && Position.sender(position) == store.kernel() ? parked.peek(position - index, 0) : null;
+        Parked first =
+                followers > 0 && Position.sender(position) == store.kernel() ? parked.peek(position - index, 0) : null;
         return first != null && index <= first.followers.size();
     }
 

@@ -28,7 +28,10 @@ public final class LinkFacts {
                         .toList();
             case PARKED -> {
                 Gate.Parked parked = Gate.Parked.read(self, in);
-                yield parked.all().stream().map(envelope -> Frames.at(space, Names.NONE, envelope.position(), envelope.frame(), parked.obstacle())).toList();
+                yield parked.all().stream()
+                        .map(envelope ->
+                                Frames.at(space, Names.NONE, envelope.position(), envelope.frame(), parked.obstacle()))
+                        .toList();
             }
             default -> List.of();
         };

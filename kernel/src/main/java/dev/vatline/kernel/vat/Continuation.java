@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -117,7 +116,8 @@ public final class Continuation {
                 .tag((isCall ? IS_CALL : 0)
                         | (impliesEntry ? IMPLIES_ENTRY : 0)
                         | (hasMoved ? HAS_MOVED : 0)
-                        | (sharesHold ? SHARES_HOLD : 0) | (isCancelled ? IS_CANCELLED : 0))
+                        | (sharesHold ? SHARES_HOLD : 0)
+                        | (isCancelled ? IS_CANCELLED : 0))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);

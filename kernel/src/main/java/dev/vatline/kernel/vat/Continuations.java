@@ -1,8 +1,8 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;

@@ -52,7 +52,8 @@ public final class HeapWaits {
             long count = HeldTurn.valueOf(act).references().length;
             references += switch (act) {
                 case Act.Send _, Act.Resolve _ -> 2 * count;
-                case Act.Save save when save.object() == object && count * Caps.REFERENCE_BYTES > freeBytes ->
+                case Act.Save save
+                when save.object() == object && count * Caps.REFERENCE_BYTES > freeBytes ->
                     Rules.notSavedBefore(rights, save.state().references()).length;
                 case Act.Await await -> Math.max(count, await.promises().length);
                 default -> count;

@@ -212,7 +212,9 @@ public final class Rules {
     }
 
     private long[] notSavedBefore(long object, long[] references) {
-        return references.length <= MANY_REFERENCES || object != actor.object() ? references : notSavedBefore(rights, references);
+        return references.length <= MANY_REFERENCES || object != actor.object()
+                ? references
+                : notSavedBefore(rights, references);
     }
 
     /** Those that are not yet in the fields of the turn's object. */

@@ -56,7 +56,7 @@ final class LoopPressure implements Pressure {
             Kernel kernel,
             Map<Long, KernelDriver.Client> clients,
             TimeWitness witness,
- HeapBudget.Seat heap) {
+            HeapBudget.Seat heap) {
         this.heap = heap;
         this.witness = witness;
         clock = loop::steadyNanos;

@@ -229,7 +229,8 @@ class MigrationsTest {
         put(Space.PARKED, position, row.name(0).name(0).flag(false).number(0));
         finish(new GroupMigrator(kernel));
         return Decoder.whole(rows.get(Key.toBytes(Space.PARKED, position, 0)), new FrameScan(0)::parked)
-                .getFirst().frame();
+                .getFirst()
+                .frame();
     }
 
     private void put(Space space, long major, Encoder row) {

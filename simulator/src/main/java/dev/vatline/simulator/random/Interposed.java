@@ -1,8 +1,8 @@
 package dev.vatline.simulator.random;
 
-import java.util.List;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
