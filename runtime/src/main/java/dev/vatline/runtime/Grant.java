@@ -51,9 +51,9 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
             return null;
         }
         String method = Values.methodOf(message);
-        return matches(methods, method) || method.equals(WorkerDesk.EXCHANGE)
-                ? null
-                : "this token may not call " + Values.quote(method);
+        boolean isServing =
+                method.equals(WorkerDesk.EXCHANGE) && names.stream().anyMatch(name -> name.startsWith(SERVE));
+        return matches(methods, method) || isServing ? null : "this token may not call " + Values.quote(method);
     }
 
     public boolean mayServe(String service) {

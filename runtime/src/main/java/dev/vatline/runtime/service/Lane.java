@@ -31,7 +31,10 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
 
     @Override
     public Outcome forward(Value message, TurnScope scope) {
-        if (Values.methodOf(message).equals(BREAK)) {
+        String method = Values.methodOf(message);
+        if (method.equals(WorkerDesk.EXCHANGE)) {
+            return Unattempted.onlyForWorkers();
+        } else if (method.equals(BREAK)) {
             breakOff();
             return Outcome.Data.NOTHING;
         } else if (broken.containsKey("")) {

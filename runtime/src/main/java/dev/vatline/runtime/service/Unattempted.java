@@ -22,6 +22,10 @@ final class Unattempted {
                         .formatted(Math.min(WorkerDesk.MOST_BYTES, ServiceProgram.mostWeight()) >> 10));
     }
 
+    static Outcome.Failure onlyForWorkers() {
+        return failure("UnknownMethod", "only a worker's desk takes " + WorkerDesk.EXCHANGE);
+    }
+
     static Outcome.Failure gaveUp(String why) {
         return failure("ServiceGaveUp", why);
     }

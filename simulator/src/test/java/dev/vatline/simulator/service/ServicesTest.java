@@ -25,6 +25,7 @@ import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -379,6 +380,20 @@ class ServicesTest {
 
         assertThat(world.runUntil(answer::isSettled, Duration.ofSeconds(10))).isTrue();
         assertThat(answer.get()).isEqualTo("a");
+    }
+
+    @Test
+    void aWorkersMessageGetsNoCallPastAListOfMethods() {
+        world.createService(NAME, POLICY);
+        Client caller = clientWith(new Grant("caller", List.of(), List.of(NAME), List.of("check")));
+        Client both = clientWith(new Grant("both", List.of(), List.of(NAME, Grant.SERVE + "other"), List.of("check")));
+
+        Promise<?> asCaller = caller.lookup(NAME, WorkerDesk.class).exchange(List.of(), 1, false);
+        Promise<?> asWorker = both.lookup(NAME, WorkerDesk.class).exchange(List.of(), 1, false);
+        world.run(SECOND.multipliedBy(5));
+
+        assertThat(asCaller.failure().map(Failure::type)).contains("NotAllowed");
+        assertThat(asWorker.failure().map(Failure::type)).contains("UnknownMethod");
     }
 
     @Test

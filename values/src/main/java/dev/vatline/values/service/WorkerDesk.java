@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one worker can ask of a service. While it has calls it must keep asking, or they go to another. */
 public interface WorkerDesk extends Remote {
-    /** No Java method has this name, so every token may send it. */
+    /** Any token that may serve can send this. No Java method has the name, and a service takes it from no caller. */
     String EXCHANGE = "service.exchange";
 
     /** Of a call or an answer, with the settled promises in it. */
