@@ -89,7 +89,7 @@ public sealed interface Event {
      */
     record MayBeLost(Set<String> vats, long fromMillis, List<String> causes) implements Event {}
 
-    /** A vat of {@link MayBeLost} had left those kernels for good by this true time. What it makes or gets later is a survivor's. */
+    /** A vat of {@link MayBeLost} had left those kernels for good by this true time. What it gets or decides later is a survivor's. */
     record Escaped(String vat, long millis) implements Event {}
 
     /** An operator may have broken this promise after kernels were lost. It is then as if it had depended on them. */

@@ -19,6 +19,7 @@ import java.util.Set;
  * promise, since its calls may then have to follow lost ones.
  *
  * <p>A vat that has {@linkplain Event.Escaped moved away} counts as lost only for what it made, decided or held until then.
+ * All its objects are affected, though, since others may still look for the vat where it was.
  */
 final class LossReach {
     private static final long NEVER = Long.MAX_VALUE;
@@ -50,7 +51,7 @@ final class LossReach {
             for (Event event : facts.history.get(step).events()) {
                 if (event instanceof Event.Created(Ref ref)) {
                     madeMillis.put(ref, spans.get(step).earliest);
-                    affectForAll(ref, isExposed(vatOf(step), spans.get(step).earliest));
+                    affectForAll(ref, isExposed(vatOf(step), ref.isObject() ? ALWAYS : spans.get(step).earliest));
                 }
             }
         }
