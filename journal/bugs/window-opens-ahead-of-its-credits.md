@@ -11,7 +11,7 @@ The window had then grown by a factor of eight or more.
 
 **Cost.** A window whose credits stop opens up to a second later. A narrow connection's row ends with one more number, and the old form is still read.
 
-**Left.** One doubling is meant to overshoot. In 2 of seeds 1 to 80 that one exceeds the test's first bound of 1,500, with 1,788 and 1,982, since the test counts a frame at both ends until it is acknowledged. None exceeds the second.
+**What remained**, until [its cause was found](other-frames-took-the-samples.md). In 2 of seeds 1 to 80 one doubling exceeded the test's first bound of 1,500, with 1,788 and 1,982, since the test counts a frame at both ends until it is acknowledged. None exceeded the second.
 
 `SurgeTest` exceeds its bound of 1,500 on the slowed vat's queue in 4 of seeds 1 to 24, by up to 372, for another reason: the first sampled credit that says "behind" can take 300 ms, and the window is wide until then. That was taken for the price of sampling.
 It was the price of *random* sampling, whose gaps have no bound. A later change of timing tipped the test's own seed, and the worst of 24 reached 2,511. Samples now fall at multiples of the golden ratio

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.flow.CallNumbers;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -100,6 +101,7 @@ public final class Connections {
 
     public LongPredicate isAwaited = vat -> false;
 
+    private final CallNumbers callNumbers = new CallNumbers();
     private final Store store;
     private final Caps caps;
     private final Alarms alarms;
@@ -165,7 +167,8 @@ public final class Connections {
         if (roomBytes(actor.vat(), connection, kernel) < 0) {
             actor.debt().add(connection, kernel, bytes, store.timeMillis());
         }
-        long sampledBytes = Window.sample(bytes, caps.softBytes(), links.sent(kernel) + 1);
+        long number = callNumbers.next(actor.vat(), kernel, links.sent(kernel) + 1);
+        long sampledBytes = Window.sample(bytes, caps.softBytes(), number);
         Charge charge = new Charge(store.kernel(), actor.vat(), connection, sampledBytes);
         if (sampledBytes > 0) {
             connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += sampledBytes;

@@ -2,6 +2,9 @@ package dev.vatline.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedClass;
+import java.util.stream.LongStream;
 import dev.vatline.kernel.Caps;
 import dev.vatline.node.Tuning;
 import dev.vatline.simulator.SimulatedNode;
@@ -11,18 +14,28 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client offers far more than a sink can take, and a leader is lost. No credit comes meanwhile, which must not widen the window. */
+@ParameterizedClass
+@MethodSource("seeds")
 class SurgeFailoverTest {
     private static final Caps CAPS = Caps.DEFAULT.forHeap(8_192 * 14_000 + (32 << 20), 1);
     private static final Duration TURN = Duration.ofMillis(1);
     private static final int CALLS = 12_000;
 
-    private final Waterworks works = new Waterworks(
-            World.plan()
+    private final Waterworks works;
+
+    SurgeFailoverTest(long seed) {
+        works = new Waterworks(
+            World.plan().seed(seed)
                     .regions("east")
                     .nodesPerRegion(3)
                     .tuning(Tuning.DEFAULT.withBalancing(false))
                     .turnTimes(delivery -> delivery.vatName().equals("vat 0") ? TURN : Duration.ZERO),
             CAPS);
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 3));
+    }
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})

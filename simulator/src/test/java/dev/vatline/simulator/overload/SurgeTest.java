@@ -40,8 +40,9 @@ class SurgeTest {
         sink = works.sinkOn(1);
     }
 
+    /** In the last two, the link's own numbers would leave the client's calls unsampled for long. */
     static LongStream seeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
+        return LongStream.concat(LongStream.rangeClosed(1, Long.getLong("seeds", 8)), LongStream.of(23, 138));
     }
 
     @Test
