@@ -1,12 +1,12 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.flow.CallNumbers;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
+import dev.vatline.kernel.flow.CallNumbers;
 import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;

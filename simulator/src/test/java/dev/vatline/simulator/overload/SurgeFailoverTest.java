@@ -2,16 +2,16 @@ package dev.vatline.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedClass;
-import java.util.stream.LongStream;
 import dev.vatline.kernel.Caps;
 import dev.vatline.node.Tuning;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A client offers far more than a sink can take, and a leader is lost. No credit comes meanwhile, which must not widen the window. */
 @ParameterizedClass
@@ -25,12 +25,13 @@ class SurgeFailoverTest {
 
     SurgeFailoverTest(long seed) {
         works = new Waterworks(
-            World.plan().seed(seed)
-                    .regions("east")
-                    .nodesPerRegion(3)
-                    .tuning(Tuning.DEFAULT.withBalancing(false))
-                    .turnTimes(delivery -> delivery.vatName().equals("vat 0") ? TURN : Duration.ZERO),
-            CAPS);
+                World.plan()
+                        .seed(seed)
+                        .regions("east")
+                        .nodesPerRegion(3)
+                        .tuning(Tuning.DEFAULT.withBalancing(false))
+                        .turnTimes(delivery -> delivery.vatName().equals("vat 0") ? TURN : Duration.ZERO),
+                CAPS);
     }
 
     static LongStream seeds() {

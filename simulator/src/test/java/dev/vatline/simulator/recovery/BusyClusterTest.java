@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three slow machines, in a region each, whose grants have a budget of 2 MiB. */
 class BusyClusterTest {
@@ -38,9 +37,6 @@ class BusyClusterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "two nodes that are cut off stop their timers, which all catch up at the heal",
-            withExceptions = AssertionError.class)
     void soIsItInRegionsOfTwoNodes() {
         assertBacklogIsWorkedOff(2);
     }
