@@ -17,7 +17,7 @@ A later review found more.
 | What was excused | Now |
 |---|---|
 | After a loss, a promise could break for a vat that had seen its value | What a vat has seen is final. Only a copy that it is given after letting go may differ. |
-| A vat that was ever in a lost kernel, for the whole run | Only what it made, decided or held until it left. Calls to any of its objects count too, even new ones, since the lost kernel may relay them: leaving those out gave two false alarms in 370 runs. |
+| A vat that was ever in a lost kernel, for the whole run | Only what it made, decided or held until it left. Calls to any of its objects count too, even new ones, since the lost kernel may relay them: leaving those out gave two false alarms in 370 runs. A third showed that a vat depends on its birth kernel until the repair. |
 | With a low cap, any reference could arrive broken, and any promise fail as cut | An argument is broken only after its sender's own send on it went missing. A value or a promise must lead to a reference on which someone's did. |
 | Any group that waited for a lost node was overridden | Only if the run had restarted the waiting replica during the loss, or had cut a voter off for three seconds. |
 | Kernel 0 was never retired among lost pairs | The checker's vat and the sessions go to a safe kernel that the run does not retire. |

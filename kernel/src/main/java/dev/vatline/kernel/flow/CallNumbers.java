@@ -9,7 +9,7 @@ public final class CallNumbers {
 
     private final long[] counters = new long[COUNTERS];
 
-    /** @param first where a new counter starts. It must differ from one leader to the next, for samples to stay fair. */
+    /** A new counter starts at {@code first}, which must differ from one leader to the next, for samples to stay fair. */
     public long next(long source, int kernel, long first) {
         int index = Math.floorMod(source * 31 + kernel, COUNTERS);
         counters[index] = counters[index] == 0 ? first : counters[index] + 1;

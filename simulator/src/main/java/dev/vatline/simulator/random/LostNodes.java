@@ -98,9 +98,17 @@ final class LostNodes {
         return repairedSpans;
     }
 
-    /** What the oracle must know, given each vat's {@linkplain VatMover#stays stays}. */
-    List<Event> describe(Map<String, Map<Integer, Long>> stays) {
+    /**
+     * What the oracle must know, given each vat's {@linkplain VatMover#stays stays}. After any move, a vat's answers go by way of
+     * its birth kernel, so it depends on that one until the repair.
+     */
+    List<Event> describe(Map<String, Map<Integer, Long>> stays, Map<String, Integer> births) {
         Map<String, Long> leftMillis = new TreeMap<>();
+        births.forEach((vat, kernel) -> {
+            if (kernel >= 0 && world.map().isAbandoned(kernel)) {
+                leftMillis.put(vat, repairedMillis);
+            }
+        });
         stays.forEach((vat, kernels) -> kernels.forEach((kernel, millis) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
                 leftMillis.merge(vat, millis, Math::max);

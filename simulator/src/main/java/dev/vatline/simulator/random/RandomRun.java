@@ -184,10 +184,11 @@ public final class RandomRun {
         loss.play();
         survivors.add(Outsider.REGISTRAR);
         Map<String, Map<Integer, Long>> stays = new HashMap<>();
+        Map<String, Integer> births = Map.copyOf(homes);
         operator.finishMoves(homes, stays);
         homes.forEach((vat, kernel) ->
                 stays.computeIfAbsent(vat, _ -> new HashMap<>()).put(kernel, Long.MAX_VALUE));
-        recorder.add(new Step("operator", 0, loss.describe(stays)));
+        recorder.add(new Step("operator", 0, loss.describe(stays, births)));
         loss.repairedSpans().forEach(span -> recorder.add(new Step("operator", 0, span)));
         homes.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
