@@ -22,4 +22,4 @@ Four nodes had 1 GiB each, and one disk was filled to its last byte under load. 
 |---|---|
 | To even the counts, a kernel moved a healthy replica and kept the one on the full disk. That move waited for the full one, and kept it from leaving. | A kernel with a replica on a nearly full disk makes no optional move but that one's. |
 | The balancer gave a lead to the full disk's node, since it asked about room only for copies. | It asks for every shift. |
-| The full node kept the files of the replicas that had left, since it could not save the map. | A known issue. Deleting them first is unsafe: after a restart, the old map would bring them back empty. A file of reserved room would mend it, unless another program took the room first. |
+| The full node kept the files of the replicas that had left, since it could not save the map. | The map is [saved in place](bugs/full-disk-kept-replicas-that-had-left.md). Deleting them first is unsafe: after a restart, the old map would bring them back empty. |

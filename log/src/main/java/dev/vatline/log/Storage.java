@@ -9,6 +9,7 @@ import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,10 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
 
     private static final int PROBE_PARTS = 4;
     private static final int SMALL_FILE_VERSION = 1;
+    private static final String SPARE_SUFFIX = ".spare";
+
+    /** A volume can refuse a write while it still reports this much room. */
+    private static final int FULL_BYTES = 16 << 20;
 
     /** The groups that have a replica here. Blocks. */
     public List<Integer> groups() {
@@ -57,12 +62,60 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
 
     /** Replaces a small file, durably and in one step. Blocks. */
     public void save(String name, byte[] contents) {
-        Encoder out = new Encoder().tag(SMALL_FILE_VERSION).bytes(contents);
-        disk.replace(name, out.number(checksum(contents)).finish());
+        disk.replace(name, framed(contents));
+    }
+
+    /**
+     * As {@link #save}, for a file that must be saved before a full disk can be given room. It has space to grow in, and so has a spare
+     * file. On a full disk it is overwritten, and the spare has its contents meanwhile.
+     */
+    public void saveEvenIfFull(String name, byte[] contents) {
+        byte[] bytes = framed(contents);
+        int roomBytes = 4 * Integer.highestOneBit(bytes.length);
+        String spare = name + SPARE_SUFFIX;
+        try {
+            disk.replace(name, Arrays.copyOf(bytes, roomBytes));
+            if (disk.bytesOf(spare) < roomBytes || read(spare) != null) {
+                overwrite(spare, new byte[roomBytes]);
+                disk.sync();
+            }
+        } catch (UncheckedIOException failure) {
+            if (Math.min(disk.bytesOf(name), disk.bytesOf(spare)) < bytes.length
+                    || disk.freeBytes() > FULL_BYTES + 2L * roomBytes) {
+                throw failure;
+            }
+            boolean isOnlyInSpare = read(name) == null && read(spare) != null;
+            if (!isOnlyInSpare) {
+                overwrite(spare, bytes);
+            }
+            overwrite(name, bytes);
+            disk.sync();
+            overwrite(spare, new byte[1]);
+        }
+    }
+
+    private void overwrite(String name, byte[] bytes) {
+        try (Disk.File file = disk.open(name)) {
+            file.write(0, bytes, bytes.length);
+            file.sync();
+        }
+    }
+
+    private static byte[] framed(byte[] contents) {
+        return new Encoder()
+                .tag(SMALL_FILE_VERSION)
+                .bytes(contents)
+                .number(checksum(contents))
+                .finish();
     }
 
     /** What {@link #save} last wrote, or null if the file is absent, damaged or unreadable. Blocks. */
     public byte @Nullable [] load(String name) {
+        byte[] contents = read(name);
+        return contents == null && disk.list().contains(name) ? read(name + SPARE_SUFFIX) : contents;
+    }
+
+    private byte @Nullable [] read(String name) {
         if (!disk.list().contains(name)) {
             return null;
         }

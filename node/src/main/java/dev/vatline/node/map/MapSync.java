@@ -506,7 +506,7 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         isSaving = true;
-        loop.offload(() -> storage.save(Charter.FILE, charter.encode()), failure -> {
+        loop.offload(() -> storage.saveEvenIfFull(Charter.FILE, charter.encode()), failure -> {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {

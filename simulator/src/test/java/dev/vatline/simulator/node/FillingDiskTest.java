@@ -1,16 +1,19 @@
 package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.vatline.client.Client;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.node.Traffic.Tally;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas leave a disk that is nearly full, and go to none that is. */
 class FillingDiskTest {
@@ -73,7 +76,6 @@ class FillingDiskTest {
     }
 
     @Test
-    @ExpectedToFail("a node deletes a replica only after it has saved the map that moved it")
     void aDiskWithNoRoomAtAllIsFreedOfReplicasThatHaveLeft() {
         fill(50, nodes);
         nodes.getFirst().fillDisk(true);
@@ -81,6 +83,30 @@ class FillingDiskTest {
 
         assertThat(replicasOn(0)).isZero();
         assertThat(nodes.getFirst().disk().storage().groups()).isEmpty();
+    }
+
+    @Test
+    void aPowerCutWhileAFullDiskSavesTheMapLeavesTheOldOneOrTheNew() {
+        for (int seed = 0; seed < 200; seed++) {
+            SplittableRandom dice = new SplittableRandom(seed);
+            SimulatedDisk disk = new SimulatedDisk(dice);
+            byte[] saved = new byte[5000];
+            disk.storage().saveEvenIfFull("map", saved);
+            disk.setFull(true);
+            for (int round = 0; round < 5; round++) {
+                byte[] next = new byte[dice.nextInt(4000, 9000)];
+                dice.nextBytes(next);
+                disk.crashAtWrite(dice.nextInt(1, 14), disk::losePower);
+                Throwable death = catchThrowable(() -> disk.storage().saveEvenIfFull("map", next));
+                disk.cancelCrash();
+                disk.losePower();
+
+                byte[] found = disk.storage().load("map");
+                assertThat(death instanceof UncheckedIOException).isFalse();
+                assertThat(found).as("seed %d", seed).isIn(next, death == null ? next : saved);
+                saved = found;
+            }
+        }
     }
 
     private void fill(int percent, List<SimulatedNode> some) {
