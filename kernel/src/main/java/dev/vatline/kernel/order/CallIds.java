@@ -12,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class CallIds {
     private final Store store;
     private long prefix;
-    private long count;
 
     CallIds(Store store) {
         this.store = store;
     }
 
-    /** The count starts again with each opening. A simulated process draws the same secrets again, so the rows go into the prefix too. */
+    /** A simulated process draws the same secrets again, so the rows go into the prefix too. */
     public void open(long secret) {
         prefix = mix(mix(secret, store.nextSerial()), store.timeMillis());
     }
@@ -29,7 +28,6 @@ public final class CallIds {
         if (store.version() < Versions.SECOND) {
             return null;
         }
-        count += messages;
-        return new CallId(prefix, Names.of(store.kernel(), count - messages, Names.Kind.RECORD));
+        return new CallId(prefix, Names.of(store.kernel(), store.takeSerials(messages), Names.Kind.RECORD));
     }
 }

@@ -72,7 +72,8 @@ class RestoredSessionsTest extends ClientTestBase {
         restored.settle();
         assertThat(restored.census().sessions()).isZero();
         Client next = restored.client("east");
-        assertFails(() -> next.await(next.lookup("desk", Desk.class).announce(0)), Failure.Certainty.THREW, "VatEnded");
+        assertFails(
+                () -> next.await(next.lookup("desk", Desk.class).announce(0)), Failure.Certainty.UNKNOWN, "VatEnded");
         restored.assertTablesEmpty();
     }
 

@@ -29,6 +29,7 @@ class BusyClusterTest {
     private World world;
     private Client client;
     private List<Trader> traders;
+    private long seed = 1;
     private long mostHeldFrames;
 
     @Test
@@ -38,7 +39,10 @@ class BusyClusterTest {
 
     @Test
     void soIsItInRegionsOfTwoNodes() {
-        assertBacklogIsWorkedOff(2);
+        // Some seeds stay just within the limit.
+        for (; seed <= 6; seed++) {
+            assertBacklogIsWorkedOff(2);
+        }
     }
 
     @Test
@@ -75,6 +79,7 @@ class BusyClusterTest {
     /** The other nodes of each region only confirm the time. */
     private void start(int nodesPerRegion) {
         world = World.plan()
+                .seed(seed)
                 .nodesPerRegion(nodesPerRegion)
                 .replicas(1)
                 .instantDisks()
