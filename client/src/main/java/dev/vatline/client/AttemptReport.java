@@ -39,6 +39,10 @@ record AttemptReport(Report report, long weight, Loan references) {
         return new AttemptReport(report, WorkerDesk.weigh(bytes, all.size()), loan);
     }
 
+    static AttemptReport of(WorkerDesk.Notice notice, long number) {
+        return new AttemptReport(notice.about(number), WorkerDesk.weigh(0, 0), new Loan());
+    }
+
     static AttemptReport unsendable(long number, String type, String why) {
         var failure = new Outcome.Failure(Outcome.Certainty.THREW, type, why, Worker.ORIGIN);
         return new AttemptReport(

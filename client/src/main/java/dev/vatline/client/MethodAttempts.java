@@ -38,6 +38,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private final WorkerDesk.Job job;
         private final Worker.Ending done;
         private final CompletableFuture<Void> returned = new CompletableFuture<>();
+        private final CompletableFuture<Void> decided = new CompletableFuture<>();
         private Runnable interrupt = () -> {};
 
         /** Null until it has an answer. */
@@ -55,6 +56,11 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         }
 
         @Override
+        public CompletableFuture<Void> decided() {
+            return decided;
+        }
+
+        @Override
         public void afterItsRequests(Runnable report) {
             Handling handling = answered;
             if (handling == null) {
@@ -67,6 +73,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private void report(Handling handling, Outcome outcome, List<Held> references, boolean isFinal) {
             answered = isFinal ? handling : null;
             done.report(outcome, references, isFinal);
+            decided.complete(null);
         }
 
         private void run(Handling handling) {

@@ -9,6 +9,7 @@ import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.service.WorkerDesk.Batch;
 import dev.vatline.values.service.WorkerDesk.Job;
+import dev.vatline.values.service.WorkerDesk.Notice;
 import dev.vatline.values.service.WorkerDesk.Report;
 import dev.vatline.wire.Outcome;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One of a service's workers. It takes calls while it has room, times each attempt, and reports how it ended. One exchange is
@@ -32,11 +35,20 @@ public final class Worker {
     static final int USUAL_ROOM = 16;
     static final String ORIGIN = "worker";
     private static final long HEARTBEAT_NANOS = 250_000_000;
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    /** How long an attempt is waited for after its timeout. It may never end: see journal/bugs/given-up-attempt-ran-late.md. */
+    private static final Duration LONGEST_OVERRUN = Duration.ofMinutes(1);
 
     /** One attempt at a call. Its methods are called on the loop. */
     public interface Attempt {
-        /** The result completes once it no longer runs. */
+        /** The result completes once its thread no longer runs. */
         CompletableFuture<Void> cancel();
+
+        /** After {@link #cancel}, this completes once the promise that it returned has settled, if there is one. */
+        default CompletableFuture<Void> decided() {
+            return CompletableFuture.completedFuture(null);
+        }
 
         /** How long it has waited for its own process, which does not count toward its timeout. */
         default long excusedNanos() {
@@ -90,6 +102,9 @@ public final class Worker {
     /** The attempts that have timed out, and still run. */
     private int overrunning;
 
+    /** Those of them that a lane may be waiting for. */
+    private int awaitedOverruns;
+
     private @Nullable WorkerDesk desk;
     private Loop.Timer heartbeat = () -> {};
     private boolean isExchanging;
@@ -141,10 +156,14 @@ public final class Worker {
         return isStopping ? 0 : Math.clamp(memory.room(), 0, Math.max(0, places));
     }
 
+    private boolean isIdle() {
+        return taken.isEmpty() && awaitedOverruns == 0;
+    }
+
     private void exchangeIfDue() {
         if (!unsent.isEmpty() || (!awaitsWork && room(0) > 0)) {
             exchangeSoon();
-        } else if (isStopping && taken.isEmpty() && !isExchanging) {
+        } else if (isStopping && isIdle() && !isExchanging) {
             ended.complete(null);
         }
     }
@@ -217,6 +236,9 @@ public final class Worker {
     }
 
     private void forget(AttemptReport report) {
+        if (Notice.in(report.report()).isPresent()) {
+            return;
+        }
         Taken job = Objects.requireNonNull(taken.remove(report.report().number()));
         memory.remove(job.callBytes);
         job.attempt.forget();
@@ -252,7 +274,7 @@ public final class Worker {
     /** One that lacks memory also looks again, since other workers free that. */
     private void beatLater() {
         heartbeat.cancel();
-        if (!ended.isDone() && (!taken.isEmpty() || hasReservedBatch || memory.room() == 0)) {
+        if (!ended.isDone() && (!isIdle() || hasReservedBatch || memory.room() == 0)) {
             heartbeat = loop.schedule(HEARTBEAT_NANOS, this::beat);
         }
     }
@@ -260,7 +282,7 @@ public final class Worker {
     private void beat() {
         // A service that is out of reach must not keep the room of others.
         reserveBatch(false);
-        if (taken.isEmpty()) {
+        if (isIdle()) {
             exchangeIfDue();
         } else if (!isExchanging) {
             exchangeSoon();
@@ -287,7 +309,7 @@ public final class Worker {
                     session.scope.holdings.drop(work);
                     awaitsWork = false;
                     exchangeIfDue();
-                    if (taken.isEmpty()) {
+                    if (isIdle()) {
                         beatLater();
                     }
                 }));
@@ -307,7 +329,7 @@ public final class Worker {
         long number = job.number();
         Loan arguments = new Loan();
         arguments.takeArguments(argumentsOf(job));
-        var timeout = new Timeout(policy.timeout());
+        var timeout = new Timeout(number, policy);
         var isReported = new AtomicBoolean();
         Ending done = (outcome, references, isFinal) -> {
             if (isReported.compareAndSet(false, true)) {
@@ -329,11 +351,15 @@ public final class Worker {
 
     /** The time that one attempt has. */
     private final class Timeout {
+        private final long number;
         private final Duration length;
+        private final boolean mayBeGivenUp;
         private Loop.Timer timer = () -> {};
 
-        Timeout(Duration length) {
-            this.length = length;
+        Timeout(long number, ServicePolicy policy) {
+            this.number = number;
+            length = policy.timeout();
+            mayBeGivenUp = policy.attempts().isPresent() || policy.giveUpAfter().isPresent();
         }
 
         void watch(Attempt attempt, Ending done, long passedNanos) {
@@ -346,12 +372,39 @@ public final class Worker {
                     ClientFailures.unknown("Timeout", "no answer after " + length.toMillis() + " ms"),
                     List.of(),
                     false);
+            CompletableFuture<Void> returned = attempt.cancel();
+            CompletableFuture<Void> over = CompletableFuture.allOf(returned, attempt.decided());
+            if (!over.isDone()) {
+                awaitOverrun(returned, over);
+            }
+        }
+
+        private void awaitOverrun(CompletableFuture<Void> returned, CompletableFuture<Void> over) {
+            Loop.Timer patience = loop.schedule(LONGEST_OVERRUN.toNanos(), () -> {
+                LOG.warn(
+                        "An attempt has not ended {} s after its timeout. It may take effect after later calls of its lane",
+                        LONGEST_OVERRUN.toSeconds());
+                over.complete(null);
+            });
+            after(over, patience::cancel);
             overrunning++;
-            var _ = attempt.cancel()
-                    .thenRun(() -> session.onLoop(() -> {
-                        overrunning--;
-                        exchangeIfDue();
-                    }));
+            after(CompletableFuture.allOf(returned, over), () -> overrunning--);
+            if (mayBeGivenUp) {
+                // This goes ahead of the timeout's report, which is still queued on the loop.
+                unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
+                awaitedOverruns++;
+                after(over, () -> {
+                    awaitedOverruns--;
+                    unsent.add(AttemptReport.of(Notice.HAS_ENDED, number));
+                });
+            }
+        }
+
+        private void after(CompletableFuture<Void> event, Runnable task) {
+            var _ = event.thenRun(() -> session.onLoop(() -> {
+                task.run();
+                exchangeIfDue();
+            }));
         }
     }
 

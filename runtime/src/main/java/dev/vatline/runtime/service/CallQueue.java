@@ -9,6 +9,7 @@ import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.base.Versions;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
@@ -18,6 +19,7 @@ import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.service.WorkerDesk.Batch;
 import dev.vatline.values.service.WorkerDesk.Job;
+import dev.vatline.values.service.WorkerDesk.Notice;
 import dev.vatline.values.service.WorkerDesk.Report;
 import dev.vatline.wire.Outcome;
 import java.time.Instant;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +72,12 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** The lane objects that have had a call refused, and may not have heard yet. */
     private final Table<Long, Boolean> breaking = table();
 
+    /** For each call, the workers of its attempts that have timed out and still run. */
+    private final Table<Long, List<Long>> overruns = table();
+
+    /** The calls that were given up during such an attempt. Their lanes wait for it. */
+    private final Table<Long, Head> lingering = table();
+
     private final Map<Long, Integer> silentTicks = new TreeMap<>();
     private ServicePolicy policy;
     private long lastNumber;
@@ -107,9 +116,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public Promise<ServiceInfo> describe() {
-        Optional<Head> oldest = Stream.of(ready, running, resting)
+        Optional<Head> oldest = Stream.of(ready, running, resting, lingering)
                 .flatMap(heads -> first(heads, 1).stream())
                 .min(Comparator.comparing(Table.Row::key))
+                .filter(_ -> waitingCalls > 0)
                 .map(Table.Row::value);
         return Promise.of(new ServiceInfo(
                 vatName(),
@@ -185,7 +195,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public Promise<Batch> exchange(long worker, List<Report> reports, int room, boolean posts) {
-        reports.forEach(report -> take(worker, report));
+        for (Report report : reports) {
+            Notice.in(report)
+                    .ifPresentOrElse(notice -> note(worker, notice, -report.number()), () -> take(worker, report));
+        }
         if (posts != policy.endpoint().isPresent()) {
             wakeIfWork();
             return Promise.failed(new Failure(
@@ -195,7 +208,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                     "service " + vatName()));
         }
         List<Job> jobs = handOut(worker, Math.min(room, freePlaces()));
-        if (runningCalls > 0) {
+        if (isAnyAttemptRunning()) {
             silentTicks.put(worker, 0);
             if (!ticksQuickly) {
                 tickAfter(TICK_MILLIS);
@@ -269,9 +282,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         ServiceProgram.publish(info);
         nextTick = null;
         ticksQuickly = false;
-        if (waitingCalls == 0) {
+        if (isAnyAttemptRunning()) {
+            tickAfter(TICK_MILLIS);
+        } else if (waitingCalls == 0) {
             silentTicks.clear();
-        } else if (runningCalls > 0 || unreviewed > 0 || policy.endpoint().isPresent()) {
+        } else if (unreviewed > 0 || policy.endpoint().isPresent()) {
             tickAfter(TICK_MILLIS);
         } else {
             long untilOverdue = policy.giveUpAfter()
@@ -344,6 +359,42 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
     }
 
+    private void note(long worker, Notice notice, long number) {
+        List<Long> workers = new ArrayList<>(overruns.getOrDefault(number, List.of()));
+        switch (notice) {
+            case OVERRUNS -> {
+                // Release 0.4.0 would never let the lane go on.
+                if (ServiceProgram.cluster().clusterVersion() >= Versions.SECOND && calls.containsKey(number)) {
+                    workers.add(worker);
+                    setOverruns(number, workers);
+                    silentTicks.put(worker, 0);
+                }
+            }
+            case HAS_ENDED -> {
+                if (workers.remove(Long.valueOf(worker))) {
+                    setOverruns(number, workers);
+                }
+            }
+        }
+    }
+
+    private void setOverruns(long number, List<Long> workers) {
+        if (!workers.isEmpty()) {
+            overruns.put(number, workers);
+            return;
+        }
+        overruns.remove(number);
+        Head head = lingering.get(number);
+        if (head != null) {
+            lingering.remove(number);
+            advanceLane(number, head);
+        }
+    }
+
+    private boolean isAnyAttemptRunning() {
+        return runningCalls > 0 || !overruns.read(overruns.all(), 1).rows().isEmpty();
+    }
+
     private void countSilence() {
         silentTicks.replaceAll((_, ticks) -> ticks + 1);
         if (silentTicks.values().removeIf(ticks -> ticks >= TICKS_OF_SILENCE)) {
@@ -352,12 +403,23 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private void takeBackFromTheSilent() {
-        Table.Page<Long, Head> page = new Table.Page<>(List.of(), running.all(), true);
+        forEachRow(
+                overruns,
+                (number, workers) -> setOverruns(
+                        number,
+                        workers.stream().filter(silentTicks::containsKey).toList()));
+        forEachRow(running, (number, head) -> {
+            if (!silentTicks.containsKey(head.worker())) {
+                endAttempt(number, head.failed(true, "its worker's silence"), 0);
+            }
+        });
+    }
+
+    private static <V> void forEachRow(Table<Long, V> table, BiConsumer<Long, V> action) {
+        Table.Page<Long, V> page = new Table.Page<>(List.of(), table.all(), true);
         while (page.hasMore()) {
-            page = running.read(page.rest(), PAGE_ROWS);
-            page.rows().stream()
-                    .filter(row -> !silentTicks.containsKey(row.value().worker()))
-                    .forEach(row -> endAttempt(row.key(), row.value().failed(true, "its worker's silence"), 0));
+            page = table.read(page.rest(), PAGE_ROWS);
+            page.rows().forEach(row -> action.accept(row.key(), row.value()));
         }
     }
 
@@ -397,14 +459,25 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private void giveUp(long number, Head head) {
-        answer(
+        settle(
                 number,
                 head,
                 Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
+        if (overruns.containsKey(number)) {
+            lingering.put(number, head.failed(true, "giving up, and the lane waits for an attempt that still runs"));
+        } else {
+            advanceLane(number, head);
+        }
+    }
+
+    /** An attempt that still runs is a repeat, which its key makes harmless. */
+    private void answer(long number, Head head, Outcome outcome) {
+        settle(number, head, outcome);
+        advanceLane(number, head);
     }
 
     /** The head must have left its table. */
-    private void answer(long number, Head head, Outcome outcome) {
+    private void settle(long number, Head head, Outcome outcome) {
         Call call = Objects.requireNonNull(calls.get(number));
         calls.remove(number);
         messages.remove(number);
@@ -418,6 +491,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 outcome instanceof Outcome.Failure failure
                         ? Unattempted.asFarAsKnown(failure, head.mayHaveRun())
                         : outcome);
+    }
+
+    private void advanceLane(long number, Head head) {
         Next next = nexts.get(number);
         if (next == null) {
             lastInLane.remove(head.lane());

@@ -510,14 +510,59 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing can stop an attempt that was given up", withExceptions = AssertionError.class)
     void anAttemptThatWasGivenUpDoesNotEndAfterALaterCallOfItsLane() {
+        checkTheOrderAfterAnAttemptOf(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It cannot be told from one that never ends", withExceptions = AssertionError.class)
+    void norDoesOneThatOverrunsByMinutes() {
+        checkTheOrderAfterAnAttemptOf(120);
+    }
+
+    @Test
+    void aLaneWaitsAMinuteForAnAttemptThatNeverEndsThoughItsLeaderChanges() {
+        world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
+        Promise<String> next = callBehindAnEndlessAttempt(world.client("east"));
+        world.leaderOf(kernel()).crash();
+        assertThat(client.await(lane("b").check("other"))).isEqualTo("other");
+        assertThat(world.runUntil(next::isSettled, SECOND.multipliedBy(40))).isFalse();
+        assertThat(waitingWork()).singleElement().asString().contains("an attempt that still runs");
+        assertThat(client.await(next, SECOND.multipliedBy(25))).isEqualTo("next");
+    }
+
+    @Test
+    void aLaneDoesNotWaitForTheAttemptOfADeadWorker() {
+        world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(2));
+        SimulatedClient doomed = world.clientProcess("doomed", "east");
+        Promise<String> next = callBehindAnEndlessAttempt(doomed.client());
+        doomed.crash();
+        serve(world.client("east"), Promise::of);
+        assertThat(client.await(next, SECOND.multipliedBy(2))).isEqualTo("next");
+    }
+
+    @Test
+    void noLaneWaitsWhileTheLastReleaseMayTakeOver() {
+        world = World.plan().regions("east").clusterVersion(4).start();
+        client = world.client("east");
+        world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
+        assertThat(client.await(callBehindAnEndlessAttempt(world.client("east")), SECOND))
+                .isEqualTo("next");
+    }
+
+    private Promise<String> callBehindAnEndlessAttempt(Client process) {
+        serve(process, what -> what.equals("endless") ? process.promise(new CompletableFuture<>()) : Promise.of(what));
+        assertThat(failureOf(lane("a").check("endless"))).isEqualTo("UNKNOWN ServiceGaveUp");
+        return lane("a").check("next");
+    }
+
+    private void checkTheOrderAfterAnAttemptOf(int seconds) {
         world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
         Client process = world.client("east");
         List<String> effects = new ArrayList<>();
         serve(process, what -> {
             var done = new CompletableFuture<String>();
-            world.after(SECOND.multipliedBy(what.equals("slow") ? 3 : 0), () -> {
+            world.after(SECOND.multipliedBy(what.equals("slow") ? seconds : 0), () -> {
                 effects.add(what);
                 done.complete(what);
             });
@@ -525,7 +570,7 @@ class ServicesTest {
         });
         Screening lane = lane("a");
         List.of(lane.check("slow"), lane.check("later")).forEach(this::failureOf);
-        world.run(SECOND.multipliedBy(5));
+        world.run(SECOND.multipliedBy(seconds + 2));
         assertThat(effects).last().isEqualTo("later");
     }
 

@@ -130,9 +130,6 @@ class WorkersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A timeout frees a stage's place, since it may never complete",
-            withExceptions = AssertionError.class)
     void aStageThatOutlastsItsTimeoutCountsTowardTheLimit() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         List<CompletableFuture<Integer>> stages = new ArrayList<>();

@@ -10,6 +10,7 @@ import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one worker can ask of a service. While it has calls it must keep asking, or they go to another. */
@@ -47,6 +48,27 @@ public interface WorkerDesk extends Remote {
             boolean isFinal) {
         public static Report failed(long number, Outcome.Failure failure, boolean isFinal) {
             return new Report(number, null, null, Outcomes.toFailure(failure), isFinal);
+        }
+    }
+
+    /** What a worker says of a call without ending an attempt. It goes as a report with the number negated, which release 0.4.0 ignores. */
+    enum Notice {
+        /** An attempt has timed out, and still runs. */
+        OVERRUNS,
+        /** Such an attempt has ended, or is no longer waited for. */
+        HAS_ENDED;
+
+        public Report about(long number) {
+            return new Report(-number, null, null, new Failure(Failure.Certainty.UNKNOWN, name(), "", ""), false);
+        }
+
+        public static Optional<Notice> in(Report report) {
+            Failure failure = report.failure();
+            return report.number() >= 0 || failure == null
+                    ? Optional.empty()
+                    : Stream.of(values())
+                            .filter(notice -> notice.name().equals(failure.type()))
+                            .findFirst();
         }
     }
 
