@@ -60,9 +60,12 @@ final class Binder {
         if (unansweredProbes > 0) {
             return false;
         }
-        if (draft.valueBytes() > mostValueBytes) {
+        Outcome.Failure refusal = draft.valueBytes() > mostValueBytes
+                ? ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes)
+                : draft.refusal;
+        if (refusal != null) {
             markUnseen(draft);
-            refuseUnsent(draft, ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes));
+            refuseUnsent(draft, refusal);
             return true;
         }
         boolean usable = survey(draft);

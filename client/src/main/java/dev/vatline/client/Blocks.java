@@ -38,6 +38,7 @@ final class Blocks {
         } finally {
             if (outer == null) {
                 draft.afterBlock.forEach(Runnable::run);
+                scope.paceAfter(draft);
             }
         }
     }

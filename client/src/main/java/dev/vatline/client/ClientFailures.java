@@ -13,6 +13,11 @@ final class ClientFailures {
             unknown("NotKept", "this result was made in a block of calls that did not return it");
     static final Outcome.Failure BLOCK_THREW = notRun("NotSent", "its block of calls threw, and nothing was sent");
 
+    static final Outcome.Failure WAITS_FOR_ITSELF = notRun(
+            "Cycle",
+            "this keyed request was not sent: it waits for a promise whose decision passes its target or its result,"
+                    + " and so must follow it");
+
     /** That process may have run the call before it could answer. */
     static final Outcome.Failure EXPORTER_ENDED =
             unknown("NoSuchObject", "the process that exported this object has ended");

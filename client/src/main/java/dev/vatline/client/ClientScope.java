@@ -253,7 +253,17 @@ final class ClientScope implements Scope {
 
     /** Waits until there is room to send. */
     void pace() {
-        CompletableFuture<Void> room = intake.room();
+        waitFor(intake.room());
+    }
+
+    /** Only the loop knows whether a draft must be held back, so room for that is waited for afterwards. */
+    void paceAfter(Draft draft) {
+        if (draft.mayBeExcess) {
+            waitFor(intake.roomAfter(draft));
+        }
+    }
+
+    private void waitFor(@Nullable CompletableFuture<Void> room) {
         if (room != null && threads.mayPace() && !caller().isLoop) {
             threads.stall(room);
         }
@@ -277,7 +287,10 @@ final class ClientScope implements Scope {
         var step = new Draft.Call(usable(target, caller), message, caller.takeMentions(message.references()), result);
         if (caller.block == null) {
             pace();
-            return submit(new Draft(caller).add(step));
+            Draft draft = new Draft(caller).add(step);
+            Outcome.Failure refusal = submit(draft);
+            paceAfter(draft);
+            return refusal;
         }
         if (result != null) {
             result.block = caller.block;

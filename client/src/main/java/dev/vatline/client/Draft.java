@@ -61,6 +61,15 @@ final class Draft implements Work {
     /** How many drafts were submitted before it. */
     long number;
 
+    /** Whether too much was held back when it was submitted. */
+    boolean mayBeExcess;
+
+    /** Whether it has had to wait in the {@link Holdback}. The loop owns this and the next. */
+    boolean isHeld;
+
+    /** Why it must not be sent. */
+    Outcome.@Nullable Failure refusal;
+
     @Nullable
     Once once;
 

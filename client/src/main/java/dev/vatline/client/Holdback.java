@@ -1,5 +1,11 @@
 package dev.vatline.client;
 
+import dev.vatline.values.Values;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.HashSet;
+import java.util.SequencedSet;
 import dev.vatline.values.directory.HostDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,19 +69,35 @@ final class Holdback {
 
     private static final Pattern CALL_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
+    private static final Logger LOG = LoggerFactory.getLogger(Holdback.class);
+    private static final long LONG_WAIT_MILLIS = 60_000;
+
     private final Held host;
+    private final WorkQueue intake;
     private final Consumer<Work> next;
-    private final Set<Waiting> all = new LinkedHashSet<>();
+    private final SequencedSet<Waiting> all = new LinkedHashSet<>();
 
     /** The ends of each topic's line. Once they have gone, so has all of it. */
     private final Map<Topic, Set<Waiting>> ends = new HashMap<>();
 
     private final Map<Held, List<Waiting>> awaited = new HashMap<>();
 
+    /** Those of them that the program made. */
+    private final Map<Long, Held> awaitedByResolver = new HashMap<>();
+
+    private @Nullable Waiting oldest;
+    private long warningDueMillis;
+
     /** @param next gets the work that may go on, in its order */
-    Holdback(Held host, Consumer<Work> next) {
+    Holdback(Held host, WorkQueue intake, Consumer<Work> next) {
         this.host = host;
-        this.next = next;
+        this.intake = intake;
+        this.next = work -> {
+            if (work instanceof Draft draft) {
+                intake.passed(draft);
+            }
+            next.accept(work);
+        };
     }
 
     void offer(Work work) {
@@ -93,6 +115,9 @@ final class Holdback {
         for (Held promise : promises) {
             awaited.computeIfAbsent(promise, _ -> new ArrayList<>()).add(waiting);
             promise.onSettled = this::settled;
+            if (promise.own != null) {
+                awaitedByResolver.put(promise.resolverName, promise);
+            }
         }
         switch (work) {
             case Draft draft -> {
@@ -116,7 +141,55 @@ final class Holdback {
             case Work.Report report -> followRequests(waiting, report.handling());
             case Work.Drop _, Work.Seen _ -> {}
         }
+        if (waiting.missing > 1 && work instanceof Draft draft) {
+            intake.held(draft);
+            breakRings(waiting, draft);
+        }
         countDown(List.of(waiting));
+    }
+
+    /** Refuses the requests that wait for a promise of the program's, if its decision waits behind them. */
+    private void breakRings(Waiting decision, Draft draft) {
+        for (Draft.Step step : draft.steps) {
+            if (step instanceof Draft.Resolve resolve && resolve.resolver().own != null) {
+                Held promise = awaitedByResolver.get(resolve.resolver().name());
+                boolean isDecidedAgain = resolve.resolver().isOfStage && draft.once != null;
+                if (promise != null && !isDecidedAgain && resolve.resolver().own.isDecidedOnlyHere()) {
+                    refuseThoseAhead(decision, Objects.requireNonNull(awaited.get(promise)));
+                }
+            }
+        }
+    }
+
+    private void refuseThoseAhead(Waiting decision, List<Waiting> waiters) {
+        Set<Waiting> ahead = new HashSet<>(List.of(decision));
+        for (Waiting earlier : all.reversed()) {
+            if (earlier.followers.stream().anyMatch(ahead::contains)) {
+                ahead.add(earlier);
+            }
+        }
+        List<Waiting> ring = waiters.stream().filter(ahead::contains).toList();
+        waiters.removeIf(ahead::contains);
+        ring.forEach(waiting -> ((Draft) waiting.work).refusal = ClientFailures.WAITS_FOR_ITSELF);
+        countDown(ring);
+    }
+
+    /** The client cannot tell a slow promise from one that only a later call would decide, so it can only say that it waits. */
+    void warnOfLongWait(long nowMillis) {
+        Waiting first = all.isEmpty() ? null : all.getFirst();
+        if (first == oldest && nowMillis < warningDueMillis) {
+            return;
+        }
+        if (first != null && first == oldest && first.work instanceof Draft draft && draft.once != null) {
+            LOG.warn(
+                    "The request with the key {} has waited for over a minute for {}, and is not saved. {} sends and waits"
+                            + " are held back. If such a promise depends on one of them, they wait for ever.",
+                    Values.quote(draft.once.key()),
+                    draft.awaitedPromises().stream().map(Held::show).distinct().limit(5).toList(),
+                    all.size());
+        }
+        oldest = first;
+        warningDueMillis = nowMillis + LONG_WAIT_MILLIS;
     }
 
     boolean isEmpty() {
@@ -129,6 +202,7 @@ final class Holdback {
         all.clear();
         ends.clear();
         awaited.clear();
+        awaitedByResolver.clear();
     }
 
     /** A key that has a call's id in it shows the cause, on whichever thread it is sent. */
@@ -252,6 +326,7 @@ final class Holdback {
             senders.forEach(waiting -> join(waiting, new Sends(held.name())));
             users.forEach(waiting -> use(waiting, held));
         }
+        awaitedByResolver.remove(promise.resolverName);
         countDown(Objects.requireNonNullElse(awaited.remove(promise), List.of()));
     }
 

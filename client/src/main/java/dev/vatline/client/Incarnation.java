@@ -80,7 +80,7 @@ final class Incarnation implements Line.Owner {
         deliveries = new Deliveries(scope, environment.threads().objects());
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         var ignored = new IgnoredFailures(environment, ticker::wake);
-        holdback = new Holdback(scope.host, unbound::add);
+        holdback = new Holdback(scope.host, intake, unbound::add);
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
         inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
@@ -282,6 +282,7 @@ final class Incarnation implements Line.Owner {
 
     private void tick() {
         scope.holdings.collect();
+        holdback.warnOfLongWait(environment.loop().steadyMillis());
         boolean mayDoze = attached && line.isSure() && !scope.holdings.hasAnythingToSay() && !receipts.isOwed(true);
         if (ticker.again(mayDoze)) {
             line.ping();

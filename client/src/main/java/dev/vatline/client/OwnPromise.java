@@ -58,6 +58,11 @@ final class OwnPromise {
         isResolverUsed = true;
     }
 
+    /** Whether the program has decided it once, and nobody else has its resolver. */
+    boolean isDecidedOnlyHere() {
+        return decision != null;
+    }
+
     long identityOf(Held promise) {
         if (identity.get() == Names.NONE) {
             Outcome settled = promise.outcome();

@@ -1,18 +1,28 @@
 package dev.vatline.client;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Where the program's threads leave work for the loop, and where they are slowed when too much is unsaved. */
+/**
+ * Where the program's threads leave work for the loop, and where they are slowed when too much is unsaved. What is {@linkplain
+ * Holdback held back} has the limit to itself, so that it cannot block the call that would let it go.
+ */
 final class WorkQueue {
     private final long limitBytes;
     private final Runnable wake;
     private List<Work> waiting = new ArrayList<>();
     private long unsavedBytes;
+    private long heldBytes;
     private long drafts;
+
+    /** For each draft that was submitted while too much was held, and that has not got past: what its sender waits for. */
+    private final Map<Draft, CompletableFuture<Void>> excess = new LinkedHashMap<>();
+
     private volatile @Nullable CompletableFuture<Void> room;
     private Outcome.@Nullable Failure closed;
 
@@ -30,8 +40,12 @@ final class WorkQueue {
         if (work instanceof Draft draft) {
             draft.number = drafts++;
             unsavedBytes += draft.sizeBytes();
-            if (unsavedBytes >= limitBytes && room == null) {
+            if (unsavedBytes - heldBytes >= limitBytes && room == null) {
                 room = new CompletableFuture<>();
+            }
+            if (heldBytes >= limitBytes) {
+                excess.put(draft, new CompletableFuture<>());
+                draft.mayBeExcess = true;
             }
         }
         waiting.add(work);
@@ -45,6 +59,34 @@ final class WorkQueue {
     @Nullable
     CompletableFuture<Void> room() {
         return room;
+    }
+
+    /** Null unless the draft's sender must wait, until the draft gets past or a quarter of the limit on held work is free. */
+    synchronized @Nullable CompletableFuture<Void> roomAfter(Draft draft) {
+        return excess.get(draft);
+    }
+
+    synchronized void held(Draft draft) {
+        draft.isHeld = true;
+        heldBytes += draft.sizeBytes();
+        makeRoomIfDue();
+    }
+
+    /** A draft is not held, or is no longer. */
+    void passed(Draft draft) {
+        if (!draft.isHeld && !draft.mayBeExcess) {
+            return;
+        }
+        synchronized (this) {
+            heldBytes -= draft.isHeld ? draft.sizeBytes() : 0;
+            CompletableFuture<Void> sender = excess.remove(draft);
+            if (sender != null) {
+                sender.complete(null);
+            }
+            if (hasQuarterFree(heldBytes)) {
+                excuseAll();
+            }
+        }
     }
 
     synchronized List<Work> take() {
@@ -67,9 +109,7 @@ final class WorkQueue {
     /** Drafts of this size have been saved or refused. */
     synchronized void finished(long bytes) {
         unsavedBytes -= bytes;
-        if (unsavedBytes <= limitBytes - limitBytes / 4) {
-            makeRoom();
-        }
+        makeRoomIfDue();
     }
 
     /** Refuses further work. What was already submitted can still be taken. */
@@ -78,6 +118,22 @@ final class WorkQueue {
             closed = reason;
         }
         makeRoom();
+        excuseAll();
+    }
+
+    private boolean hasQuarterFree(long usedBytes) {
+        return usedBytes <= limitBytes - limitBytes / 4;
+    }
+
+    private void excuseAll() {
+        excess.values().forEach(sender -> sender.complete(null));
+        excess.clear();
+    }
+
+    private void makeRoomIfDue() {
+        if (hasQuarterFree(unsavedBytes - heldBytes)) {
+            makeRoom();
+        }
     }
 
     private void makeRoom() {

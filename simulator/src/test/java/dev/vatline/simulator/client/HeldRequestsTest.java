@@ -1,5 +1,8 @@
 package dev.vatline.simulator.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +67,72 @@ class HeldRequestsTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(echo.isSettled()).isTrue();
+    }
+
+    @Test
+    void itFailsIfTheDecisionOfItsOwnPromiseMustFollowIt() {
+        Deferred<Desk> payee = client.newPromise();
+        Promise<Integer> held = client.once("key", () -> {
+            cy.tell(1);
+            return payee.promise().as(Desk.class).note(2);
+        });
+        payee.resolver().resolve(cy);
+
+        assertFails(() -> client.await(held, Duration.ofSeconds(5)), UNKNOWN, "Cycle");
+        assertThat(client.await(payee.promise().as(Desk.class).notes())).isEmpty();
+    }
+
+    @Test
+    void itOutlastsADecisionThatWaitsBehindAnotherRequest() {
+        Deferred<Desk> payee = client.newPromise();
+        var _ = noteAtBoth(cy);
+        Promise<Integer> held = client.once("other", () -> payee.promise().as(Desk.class).note(2));
+        payee.resolver().resolve(cy);
+        resolve();
+
+        assertThat(client.await(held)).isEqualTo(2);
+    }
+
+    @Test
+    void thoseThatFillTheLimitDoNotBlockTheCallThatDecidesThem() {
+        Client small = smallClient();
+        Desk bobs = small.await(small.lookup("bob", Desk.class));
+        Desk cys = small.await(small.lookup("cy", Desk.class));
+        Promise<Long> code = bobs.pending();
+        Promise<Long> echo = small.once("key", () -> {
+            var _ = cys.weigh(new byte[100_000]);
+            return cys.echo(code);
+        });
+        world.after(Duration.ofSeconds(20), small::abort);
+
+        var _ = bobs.decide(7);
+
+        assertThat(small.await(echo)).isEqualTo(7);
+    }
+
+    @Test
+    void theirProducerIsStillSlowed() {
+        Client small = smallClient();
+        Desk unresolved = small.lookup("bob", Desk.class).next();
+        List<Promise<Integer>> results = new ArrayList<>();
+        var sentMeanwhile = new AtomicInteger();
+        world.after(Duration.ofSeconds(20), () -> {
+            sentMeanwhile.set(results.size());
+            decision.resolver().resolve(annsDesk);
+        });
+
+        for (int round = 0; round < 50; round++) {
+            results.add(small.once("key-" + round, () -> unresolved.weigh(new byte[10_000])));
+            results.add(unresolved.weigh(new byte[10_000]));
+        }
+
+        assertThat(sentMeanwhile).hasValueBetween(1, 14);
+        results.forEach(result -> assertThat(small.await(result)).isEqualTo(10_000));
+    }
+
+    private Client smallClient() {
+        return world.clientProcess("small", "east", options -> options.withUnsavedBytes(64 << 10))
+                .client();
     }
 
     @Test
