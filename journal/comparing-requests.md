@@ -21,6 +21,27 @@ A fingerprint has two sums. `hash` is unchanged, so saved keys still match. `own
 
 No format changes, so it needs no cluster version. A kernel of 0.4.0 still compares `own` within one process only, and there each promise keeps the identity that its first fingerprint gave it.
 
+## Details, from version 5
+
+Two sums could not also say what follows, so a fingerprint has three more, and a flag. They count only if both requests have them.
+
+| Sum | What it decides |
+|---|---|
+| Values, with all objects alike and a decimal unlike a double | If only objects differ, and both requests use one that a vat gave them, the answer is `UNKNOWN`: [it may be new each time](bugs/retry-on-a-given-lane-said-not-run.md). |
+| The order of sets and maps that have their own | If both have one and they differ, [`UNKNOWN`](bugs/key-ignored-an-order.md). |
+| Format 2's hash, for a set of alike items | It also matches that release's saved key. |
+
+## True retries that cannot get their result
+
+Each has a twin that must not get it, and that looks the same when the answer is due.
+
+| The retry passes | Its twin |
+|---|---|
+| A promise that it later decides as the first did | One that decides it otherwise, or only after it has the result. Waiting would hang that one, and the calls behind it. |
+| An object that it publishes later | One that publishes it under another label, or never. |
+| A record with an added component that is zero | A request of a client whose vat reads that argument as plain data, and so sees the difference. The session has neither the vat's types nor its history. |
+| A decided promise, from or after a client of 0.4.0 | The same with another value, for which that release sends the same bytes. |
+
 ## Options that were not built
 
 | Option | Why not |
@@ -34,6 +55,7 @@ No format changes, so it needs no cluster version. A kernel of 0.4.0 still compa
 ## Costs
 
 - `own` is no longer zero, so a key's row and its request are about 8 bytes longer.
+- The details add about 13 bytes more, and the client hashes each keyed request at least twice.
 - After a restart, a true retry gets `UNKNOWN` if it passes an unpublished object, a resolver or an undecided promise, or if its types have changed.
 - If either client is of 0.4.0, so it does with any promise of its own. That release sends the same fingerprint for a promise of 200 as for one of 999, so the first result could be another request's.
 - A shape is read from the bytes. Another request whose `Optional` or list is empty where the first one's was not gets `UNKNOWN`, where it got `NOT_RUN`.

@@ -41,7 +41,7 @@ Otherwise a loop that looks up a payee for each request would take a round trip 
 ## Stored keys
 
 `KeyFingerprints` migrates each key to one hash, marked as not exact. The arithmetic is unchanged, so a true retry still matches. The exception is a key of format 2 for a set of alike items, whose hash depended on their order:
-the client no longer computes that second hash, and such a retry gets `UNKNOWN`. Keys of format 1 have no fingerprint, so [every repeat gets `UNKNOWN`](bugs/first-release-key-answered-anything.md).
+from version 5 the client sends that hash too, and until then such a retry gets `UNKNOWN`. Keys of format 1 have no fingerprint, so [every repeat gets `UNKNOWN`](bugs/first-release-key-answered-anything.md).
 
 No migration can finish a call that waits for a promise. Releasing it early breaks its order, and failing it loses a saved send. So `WaitingKeys` runs those saved steps when their promises settle, and until then their keys answer `UNKNOWN`.
 A keyed POST's digest cannot be computed again, so the gateway still sends the first release's beside its own.
@@ -50,4 +50,11 @@ A keyed POST's digest cannot be computed again, so the gateway still sends the f
 
 - A block that uses an unsettled promise is sent one round trip later.
 - A program whose promise is decided only by the keyed call, or by a later call on its target, now waits for ever.
-- Held requests count toward the limit on unsaved bytes.
+- Held requests have [a limit of their own](bugs/held-requests-blocked-their-decision.md).
+
+## The wait that cannot be ended
+
+Take `code = bob.pending(); once(bob.echo(code)); bob.f()`. In one history `f` decides the code. In another it does not, and an operator decides it an hour later. Until `f` has run, the client and every kernel hold the same in both, and `f` must follow `echo`.
+So no search finds a ring, and a time limit would fail the second program.
+
+Only sending the request early ends the first wait. Its key then has no whole fingerprint, so a sound program that is restarted during a long partition would get `UNKNOWN` for a true retry. Letting the kernel finish the fingerprint is the design that this page replaced. Neither was built again.

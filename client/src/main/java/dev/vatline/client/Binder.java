@@ -35,6 +35,9 @@ final class Binder {
     /** A request whose values are larger is refused here. Sent, it would end the session. */
     long mostValueBytes = Long.MAX_VALUE;
 
+    /** The one that the latest connection speaks. A cluster's never falls. */
+    int version;
+
     private int unansweredProbes;
     private boolean hasAskedForNames;
 
@@ -187,7 +190,7 @@ final class Binder {
                         : new FromClient.Once(
                                 once.key(),
                                 once.result().claim.kernelName,
-                                Fingerprinter.of(draft, once.result(), identities)),
+                                Fingerprinter.of(draft, identities, version)),
                 draft.trace,
                 bytes,
                 new UnsavedRequests.Fate() {

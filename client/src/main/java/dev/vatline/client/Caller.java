@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.values.Orders;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ final class Caller {
     /** How many sends the client had lost when this thread first used it, or last asked. The loop owns this. */
     long lostSendsBefore;
 
+    /** Of the values that it is writing. */
+    @Nullable
+    Orders orders;
+
     private Map<Long, Held> mentioned = new HashMap<>();
 
     /** One that is no thread of the program's, and hears of no other's refusals. */
@@ -63,8 +68,9 @@ final class Caller {
         return mentioned.get(name);
     }
 
-    /** The handles for the references of the value that was just written. */
+    /** The handles for the references of the value that was just written. Its orders must have been taken. */
     List<Held> takeMentions(long[] references) {
+        orders = null;
         if (mentioned.isEmpty()) {
             return List.of();
         }

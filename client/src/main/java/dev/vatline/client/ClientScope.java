@@ -1,5 +1,7 @@
 package dev.vatline.client;
 
+import dev.vatline.values.Orders;
+import java.util.BitSet;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
@@ -34,6 +36,8 @@ final class ClientScope implements Scope {
 
     /** Gives the date of the maps that it writes, if those are JSON. */
     volatile LongSupplier jsonClock = () -> 0;
+
+    boolean isOfRelay;
 
     private final Environment.Threads threads;
 
@@ -183,8 +187,9 @@ final class ClientScope implements Scope {
     @Override
     public void resolve(NameHandle resolver, Outcome outcome) {
         Caller caller = caller();
+        Orders orders = caller.orders;
         var step = new Draft.Resolve(usable(resolver, caller), outcome, caller.takeMentions(outcome.references()));
-        Draft draft = (caller.block == null ? new Draft(caller) : caller.block).add(step);
+        Draft draft = (caller.block == null ? new Draft(caller) : caller.block).add(step, orders);
         OwnPromise own = step.resolver().own;
         if (own != null && own.decider == null) {
             own.decider = new Handling.Decision(caller, caller.cause, intake.draftsSoFar());
@@ -232,6 +237,19 @@ final class ClientScope implements Scope {
         return Outcomes.toFailure(ClientFailures.unknown(
                 "UnreadableResult",
                 "the call returned, but this client cannot read its result: " + cause.getMessage()));
+    }
+
+    /** A relay's maps are JSON, and it sends no keyed requests. */
+    @Override
+    public boolean notesOrders() {
+        return !isOfRelay;
+    }
+
+    @Override
+    public void wroteInOrder(byte[] value, BitSet offsets) {
+        Caller caller = caller();
+        caller.orders = caller.orders == null ? new Orders() : caller.orders;
+        caller.orders.add(value, offsets);
     }
 
     @Override
@@ -284,10 +302,11 @@ final class ClientScope implements Scope {
 
     private Outcome.@Nullable Failure send(NameHandle target, Value message, @Nullable Held result) {
         Caller caller = caller();
+        Orders orders = caller.orders;
         var step = new Draft.Call(usable(target, caller), message, caller.takeMentions(message.references()), result);
         if (caller.block == null) {
             pace();
-            Draft draft = new Draft(caller).add(step);
+            Draft draft = new Draft(caller).add(step, orders);
             Outcome.Failure refusal = submit(draft);
             paceAfter(draft);
             return refusal;
@@ -295,7 +314,7 @@ final class ClientScope implements Scope {
         if (result != null) {
             result.block = caller.block;
         }
-        caller.block.add(step);
+        caller.block.add(step, orders);
         return null;
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.values.Orders;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
@@ -61,6 +62,10 @@ final class Draft implements Work {
     /** How many drafts were submitted before it. */
     long number;
 
+    /** Of its values, if any has one. */
+    @Nullable
+    Orders orders;
+
     /** Whether too much was held back when it was submitted. */
     boolean mayBeExcess;
 
@@ -90,6 +95,15 @@ final class Draft implements Work {
     Draft add(Step step) {
         steps.add(step);
         return this;
+    }
+
+    Draft add(Step step, @Nullable Orders itsOrders) {
+        if (orders == null) {
+            orders = itsOrders;
+        } else if (itsOrders != null) {
+            orders.addAll(itsOrders);
+        }
+        return add(step);
     }
 
     void runAfterBlock(Runnable task) {

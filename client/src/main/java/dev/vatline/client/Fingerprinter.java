@@ -1,5 +1,8 @@
 package dev.vatline.client;
 
+import java.util.Objects;
+import dev.vatline.values.ValueHash.Way;
+import dev.vatline.base.Versions;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,18 +22,43 @@ final class Fingerprinter {
 
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities<Long> identities;
+    private final Way way;
+
+    /** If not, all objects count alike. */
+    private final boolean tellsObjects;
+
+    private boolean hasGivenObjects;
+    private boolean hasAlikeItems;
     private long sum;
     private long own;
     private boolean hasOwn;
     private boolean isExact = true;
 
-    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities) {
+    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
+        this.way = way;
+        this.tellsObjects = tellsObjects;
         this.identities = identities;
         this.stepsByResult = stepsByResult;
     }
 
-    static Fingerprint of(Draft draft, Held result, LastingIdentities<Long> identities) {
-        var print = new Fingerprinter(new HashMap<>(), identities);
+    /** @param version the one that the client's connection speaks */
+    static Fingerprint of(Draft draft, LastingIdentities<Long> identities, int version) {
+        Fingerprinter usual = walk(draft, identities, Way.USUAL, true);
+        Fingerprint print = usual.hasOwn
+                ? new Fingerprint(usual.sum, usual.own, usual.isExact)
+                : Fingerprint.ofValues(usual.sum, usual.own, usual.isExact);
+        if (version < Versions.SECOND) {
+            return print;
+        }
+        return print.with(new Fingerprint.Details(
+                walk(draft, identities, Way.strict(null), false).sum,
+                usual.hasGivenObjects,
+                draft.orders == null ? 0 : walk(draft, identities, Way.strict(draft.orders), true).sum,
+                usual.hasAlikeItems ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0));
+    }
+
+    private static Fingerprinter walk(Draft draft, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
+        var print = new Fingerprinter(new HashMap<>(), identities, way, tellsObjects);
         int index = 0;
         for (Draft.Step step : draft.steps) {
             // Only timing decides whether a stage completes inside the block.
@@ -38,10 +66,8 @@ final class Fingerprinter {
                 print.add(index++, step);
             }
         }
-        print.add(mix(-1, 0), result);
-        return print.hasOwn
-                ? new Fingerprint(print.sum, print.own, print.isExact)
-                : Fingerprint.ofValues(print.sum, print.own, print.isExact);
+        print.add(mix(-1, 0), Objects.requireNonNull(draft.once).result());
+        return print;
     }
 
     private void add(int index, Draft.Step step) {
@@ -49,7 +75,7 @@ final class Fingerprinter {
             add(mix(index, 0), call.target());
             add(
                     mix(index, 1),
-                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName)),
+                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName), way),
                     call.mentions());
             if (call.result() != null) {
                 stepsByResult.put(call.result(), index);
@@ -57,7 +83,7 @@ final class Fingerprinter {
         } else if (step instanceof Draft.Resolve resolve) {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
-                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
+                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false, way), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->
@@ -79,11 +105,13 @@ final class Fingerprinter {
             add(place, references.get(found.reference()));
             return;
         }
-        var item = new Fingerprinter(stepsByResult, identities);
+        var item = new Fingerprinter(stepsByResult, identities, way, tellsObjects);
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
         sum += Fingerprint.term(place, item.sum);
         isExact &= item.isExact;
         hasOwn |= item.hasOwn;
+        hasGivenObjects |= item.hasGivenObjects;
+        hasAlikeItems = true;
         own += item.own == 0 ? 0 : Fingerprint.term(place, item.own);
     }
 
@@ -94,6 +122,10 @@ final class Fingerprinter {
         }
         ExportedObject.Target target = held.export == null ? null : held.export.target;
         return target == null ? held.name() : identities.of(target.object(), held.name());
+    }
+
+    private static boolean isGiven(Held held) {
+        return held.export == null && held.lookup == null;
     }
 
     private static boolean mayBeLane(Held held) {
@@ -113,12 +145,17 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
             hasOwn = true;
+        } else if (outcome == null && !tellsObjects) {
+            sum += Fingerprint.term(place, OWN);
+        } else if (outcome instanceof Outcome.Data(Value value) && !tellsObjects) {
+            sum += Fingerprint.term(place, Fingerprint.hash(value.bytes()));
         } else if (outcome == null && lookup != null && lookup.isLane()) {
             sum += Fingerprint.term(place, lookup.identityOfLane());
             // Another attempt may have had the lane from a vat, and so not have known its names.
             isExact = false;
         } else if (outcome == null) {
             isExact &= !mayBeLane(held);
+            hasGivenObjects |= isGiven(held);
             long name = Names.isPromise(held.name()) ? held.claim.kernelName : held.name();
             sum += Fingerprint.term(place, held.export == null ? name : held.export.lastingName);
         } else if (outcome instanceof Outcome.Reference) {
@@ -128,6 +165,7 @@ final class Fingerprinter {
             if (outcome instanceof Outcome.Data(Value value)) {
                 own += Fingerprint.term(place, new ValueHash(value, false).shape());
             }
+            hasGivenObjects |= held.inside.stream().anyMatch(Fingerprinter::isGiven);
             // Another process has other names for the promises in a value, and for its own objects.
             isExact &= outcome instanceof Outcome.Data
                     && held.inside.stream()

@@ -168,7 +168,8 @@ final class Incarnation implements Line.Owner {
     }
 
     @Override
-    public void opened() {
+    public void opened(int version) {
+        binder.version = version;
         attached = false;
         mayExist = true;
         previews.connectionOpened();

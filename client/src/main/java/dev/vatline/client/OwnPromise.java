@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.values.Orders;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -28,6 +29,7 @@ final class OwnPromise {
 
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
+    private @Nullable Orders orders;
     private List<Long> references = List.of();
 
     OwnPromise(AtomicLong identity) {
@@ -47,6 +49,7 @@ final class OwnPromise {
                     && resolver.own != null
                     && !(resolver.isOfStage && resolver.own.isResolverUsed)) {
                 resolver.own.decide(outcome, mentions);
+                resolver.own.orders = draft.orders;
             }
         }
     }
@@ -87,10 +90,10 @@ final class OwnPromise {
         return Names.kind(held.name()) == Names.Kind.OBJECT ? held.name() : Names.NONE;
     }
 
-    private static long hash(Outcome outcome, List<Long> names) {
+    private long hash(Outcome outcome, List<Long> names) {
         return switch (outcome) {
             case Outcome.Data(Value value) -> {
-                var hash = new ValueHash(value, false);
+                var hash = new ValueHash(value, false, ValueHash.Way.strict(orders));
                 yield mix(mix(hash.hash(), hash.shape()), sum(hash.places(), names));
             }
             case Outcome.Reference _ -> names.getFirst();

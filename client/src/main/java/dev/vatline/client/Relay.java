@@ -63,6 +63,7 @@ public final class Relay {
         var environment = new Environment(loop, dialer, random, new LoopThreads(loop, _ -> {}));
         this.loop = loop;
         session = new Incarnation(options, environment);
+        session.scope.isOfRelay = true;
         // The rest is for the acts around the values, and for earlier requests in the same packet.
         session.binder.mostValueBytes = mostPacketBytes / 4L * 3;
         lifecycle = new Lifecycle(options, environment, session);

@@ -88,6 +88,11 @@ final class CborReader {
         return isCollectionTag(tag());
     }
 
+    /** Where the next item starts. */
+    int nextOffset() {
+        return offset;
+    }
+
     /** Whether what has just started says its length. Fields that do are a map's. */
     boolean isCounted() {
         return token == ItemKind.FIELDS && remaining != UNTIL_BREAK;

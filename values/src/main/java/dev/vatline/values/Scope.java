@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.util.BitSet;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
 import dev.vatline.wire.Outcome;
@@ -84,6 +85,14 @@ public interface Scope {
     default boolean learnsTypes() {
         return false;
     }
+
+    /** Whether {@link #wroteInOrder} is to be called. */
+    default boolean notesOrders() {
+        return false;
+    }
+
+    /** Hears where the items start of the sets and maps in a value that have {@linkplain Orders an order of their own}. */
+    default void wroteInOrder(byte[] value, BitSet offsets) {}
 
     /** Hears of each timer that is read from the holder's own saved data. */
     default void foundSaved(Timer timer) {}

@@ -1,5 +1,8 @@
 package dev.vatline.values;
 
+import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.util.BitSet;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,7 +17,7 @@ import java.util.Set;
 
 /**
  * A hash of what a value means, for a {@link Fingerprint}. The order of fields, of a map's entries and of a set's items
- * does not count. References all hash alike, and their places are given apart.
+ * does not count, unless its {@link Way} says so. References all hash alike, and their places are given apart.
  */
 public final class ValueHash {
     /**
@@ -37,6 +40,22 @@ public final class ValueHash {
         }
     }
 
+    /**
+     * What counts beyond the usual.
+     *
+     * @param tellsDecimals whether a decimal differs from a double with the same digits
+     * @param orders the sets and maps whose order counts
+     * @param numbersAlikeItems whether a set's items that differ only in their references count in their order, as in format 2
+     */
+    public record Way(boolean tellsDecimals, @Nullable Orders orders, boolean numbersAlikeItems) {
+        public static final Way USUAL = new Way(false, null, false);
+        public static final Way OF_FORMAT_2 = new Way(false, null, true);
+
+        public static Way strict(@Nullable Orders orders) {
+            return new Way(true, orders, false);
+        }
+    }
+
     private record Item(long hash, List<Place> places) {}
 
     private static final long CONSTRUCTION = mix(5, Fingerprint.hash("construction".getBytes(UTF_8)));
@@ -47,6 +66,8 @@ public final class ValueHash {
     private final CborReader in;
     private final List<Place> places = new ArrayList<>();
     private final boolean isForHost;
+    private final Way way;
+    private final @Nullable BitSet ordered;
     private final long hash;
 
     /** Each kind of item that it has, with its {@link #position}. */
@@ -57,7 +78,13 @@ public final class ValueHash {
 
     /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
     public ValueHash(Value value, boolean isForHost) {
+        this(value, isForHost, Way.USUAL);
+    }
+
+    public ValueHash(Value value, boolean isForHost, Way way) {
         this.isForHost = isForHost;
+        this.way = way;
+        ordered = way.orders == null ? null : way.orders.in(value.bytes());
         in = new CborReader(value.bytes());
         hash = value.bytes().length == 0 ? 0 : item(in.next());
     }
@@ -100,16 +127,20 @@ public final class ValueHash {
                         in.fitsLong()
                                 ? in.longValue()
                                 : Fingerprint.hash(in.bigInteger().toByteArray()));
-            case FRACTION -> mix(4, Fingerprint.hash(in.number().toString().getBytes(UTF_8)));
+            case FRACTION -> mix(way.tellsDecimals && in.number() instanceof BigDecimal ? 10 : 4, Fingerprint.hash(in.number().toString().getBytes(UTF_8)));
             case TEXT -> mix(5, Fingerprint.hash(in.bytes()));
             case BYTES -> mix(6, Fingerprint.hash(in.bytes()));
             case REFERENCE -> {
                 places.add(new Place((int) in.longValue(), 1, List.of()));
                 yield mix(7, 0);
             }
-            case LIST -> mix(8, in.isUnordered() ? set() : list(isOutermost));
+            case LIST -> mix(8, in.isUnordered() && !hasOwnOrder() ? set() : list(isOutermost));
             case FIELDS -> mix(9, fields());
         };
+    }
+
+    private boolean hasOwnOrder() {
+        return ordered != null && ordered.get(in.nextOffset());
     }
 
     /** A message is a list of its method and its arguments. */
@@ -127,11 +158,12 @@ public final class ValueHash {
         long sum = 0;
         long fields = position;
         boolean isMap = in.isCounted();
-        while (in.next() != ItemKind.END) {
+        boolean isInOrder = hasOwnOrder();
+        for (int index = 0; in.next() != ItemKind.END; index++) {
             long name = content(in.token(), false);
             position = isMap ? fields : mix(fields, name);
             in.next();
-            sum += isForHost && name == CONSTRUCTION ? packed() : part(name);
+            sum += isForHost && name == CONSTRUCTION ? packed() : part(isInOrder ? mix(name, index) : name);
         }
         return sum;
     }
@@ -139,7 +171,7 @@ public final class ValueHash {
     private long packed() {
         in.next();
         in.next();
-        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false);
+        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false, way);
         in.next();
         in.next();
         List<Integer> references = new ArrayList<>();
@@ -171,6 +203,8 @@ public final class ValueHash {
             List<Place> inside = places.subList(from, places.size());
             if (inside.size() <= 1) {
                 extend(from, item);
+            } else if (way.numbersAlikeItems) {
+                extend(from, mix(item, counts.merge(item, 1, Integer::sum)));
             } else {
                 items.add(new Item(item, List.copyOf(inside)));
                 counts.merge(item, 1, Integer::sum);

@@ -1,5 +1,6 @@
 package dev.vatline.values;
 
+import java.util.BitSet;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
@@ -55,6 +56,7 @@ public final class ValueWriter {
     private boolean hasMigratedPromises;
     private @Nullable Repeats repeats;
     private @Nullable Dates dates;
+    private @Nullable BitSet ordered;
     private long ownDateMillis;
     private @Nullable Shape declared;
 
@@ -89,6 +91,9 @@ public final class ValueWriter {
         spare[0] = out;
         if (value.sizeBytes() > Limits.VALUE_BYTES) {
             throw Cbor.tooLarge();
+        }
+        if (ordered != null) {
+            scope.wroteInOrder(value.bytes(), ordered);
         }
         return value;
     }
@@ -400,6 +405,9 @@ public final class ValueWriter {
         } else {
             out.head(Cbor.LIST, unwritten);
         }
+        if (items instanceof Set<?> set && scope.notesOrders()) {
+            noteOrder(set);
+        }
         for (Object item : items) {
             value(item);
             unwritten--;
@@ -439,6 +447,9 @@ public final class ValueWriter {
         int unwritten = map.size();
         descend();
         out.head(byName ? Cbor.FIELDS : Cbor.LIST, unwritten);
+        if (scope.notesOrders()) {
+            noteOrder(map.keySet());
+        }
         for (Map.Entry<?, ?> entry : map.entrySet()) {
             if (byName) {
                 field((String) entry.getKey(), entry.getValue());
@@ -448,6 +459,13 @@ public final class ValueWriter {
             unwritten--;
         }
         endList(unwritten);
+    }
+
+    private void noteOrder(Set<?> items) {
+        if (items.size() > 1 && items.spliterator().hasCharacteristics(Spliterator.ORDERED)) {
+            ordered = ordered == null ? new BitSet() : ordered;
+            ordered.set(out.size());
+        }
     }
 
     private static boolean isByEnum(Object collection) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
@@ -27,7 +28,8 @@ public final class IdempotencyKeys {
             Outcome.Certainty.UNKNOWN,
             "KeyReused",
             "this key was used, perhaps for this very request: the two cannot be compared, because of a promise, an"
-                    + " unpublished object or the types of their values, or because an earlier release saved the key",
+                    + " object that is unpublished or may be new, the order of a set or a map, or the types of their"
+                    + " values, or because an earlier release saved the key",
             "kernel");
 
     private final LongFunction<KeySweep> sweeps;
@@ -68,7 +70,7 @@ public final class IdempotencyKeys {
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
         Value row = new SavedKey(
                         session.incarnation,
-                        once.fingerprint(),
+                        store.version() >= Versions.SECOND ? once.fingerprint() : once.fingerprint().with(null),
                         SessionRows.mentioning(once.result()),
                         SavedKey.WAITING)
                 .toRow();

@@ -1,5 +1,14 @@
 package dev.vatline.simulator.client;
 
+import java.math.BigDecimal;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +67,8 @@ class OnceAcrossProcessesTest extends ClientTestBase {
     interface Till extends Remote {
         Promise<Integer> file(Filing filing);
 
+        Promise<Integer> keep(Object anything);
+
         Promise<Integer> take(Set<Money> notes, float rate);
 
         Promise<Integer> share(Promise<List<Desk>> payees);
@@ -65,6 +76,11 @@ class OnceAcrossProcessesTest extends ClientTestBase {
 
     static final class Drawer extends Durable<Void> implements Till {
         private int count;
+
+        @Override
+        public Promise<Integer> keep(Object anything) {
+            return Promise.of(++count);
+        }
 
         @Override
         public Promise<Integer> file(Filing filing) {
@@ -186,6 +202,70 @@ class OnceAcrossProcessesTest extends ClientTestBase {
         var _ = take(Set.of(new Money(5)), 1f);
 
         assertFails(() -> take(Set.of(new InCents(5)), 1f), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    void theOrderOfASetOrAMapCountsIfItHasOneOfItsOwn() {
+        List<Function<List<String>, Object>> kinds = List.of(
+                LinkedHashSet::new,
+                names -> linked(names, name -> name),
+                names -> linked(names, String::hashCode),
+                names -> List.of(Collections.unmodifiableMap(linked(names, name -> name))),
+                names -> linked(names, name -> client.await(find(name))).keySet());
+        for (var kind : kinds) {
+            int place = kinds.indexOf(kind);
+            String key = "key-" + place;
+            assertThat(keep(key, () -> kind.apply(List.of("ann", "bob")))).isEqualTo(place + 1);
+
+            assertFails(() -> keep(key, () -> kind.apply(List.of("bob", "ann"))), UNKNOWN, "KeyReused");
+            assertThat(keep(key, () -> kind.apply(List.of("ann", "bob")))).isEqualTo(place + 1);
+        }
+    }
+
+    /** These two texts have one hash code, so a hash table keeps them as they came. */
+    @Test
+    void theOrderOfAHashTableDoesNotCountEvenInsideOneThatDoes() {
+        for (List<String> names : List.of(List.of("Aa", "BB"), List.of("BB", "Aa"))) {
+            var map = new HashMap<>(linked(names, name -> name));
+            assertThat(map.keySet()).containsExactlyElementsOf(names);
+
+            assertThat(keep("key", () -> new TreeMap<>(Map.of("map", map, "set", new HashSet<>(names))))).isOne();
+        }
+    }
+
+    @Test
+    void aDecimalDoesNotGetTheResultOfADouble() {
+        var decimal = new BigDecimal("1.5");
+        assertThat(keep("key", () -> List.of(1.5, decimal))).isOne();
+
+        assertFails(() -> keep("key", () -> List.of(decimal, 1.5)), UNKNOWN, "KeyReused");
+        assertThat(keep("key", () -> List.of(1.5, decimal))).isOne();
+    }
+
+    @Test
+    void onlyAnotherValueShowsThatARequestOnANewObjectIsAnother() {
+        LongFunction<Integer> note = number -> {
+            Desk login = find("ann").another();
+            return client.await(client.once("key", () -> login.note(number)));
+        };
+        assertThat(note.apply(5)).isOne();
+
+        assertFails(() -> note.apply(5), UNKNOWN, "KeyReused");
+        client = process.restart();
+        assertFails(() -> note.apply(5), UNKNOWN, "KeyReused");
+        assertFails(() -> note.apply(6), NOT_RUN, "KeyReused");
+    }
+
+    private static Map<Object, Long> linked(List<String> names, Function<String, Object> key) {
+        Map<Object, Long> map = new LinkedHashMap<>();
+        names.forEach(name -> map.put(key.apply(name), 5L));
+        return map;
+    }
+
+    private int keep(String key, Supplier<Object> anything) {
+        client = process.restart();
+        Object value = anything.get();
+        return client.await(client.once(key, () -> client.lookup("till", Till.class).keep(value)));
     }
 
     private int file(Filing filing) {

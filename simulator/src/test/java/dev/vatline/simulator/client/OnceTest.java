@@ -1,5 +1,9 @@
 package dev.vatline.simulator.client;
 
+import java.util.Iterator;
+import java.util.Collection;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -255,7 +259,7 @@ class OnceTest extends ClientTestBase {
     }
 
     private Clearing found(List<String> tags, List<Desk> members, Desk head) {
-        Blueprint blueprint = Blueprint.of(Guild.class, new LinkedHashSet<>(tags), new LinkedHashSet<>(members), head);
+        Blueprint blueprint = Blueprint.of(Guild.class, byChance(tags), byChance(members), head);
         return client.once("key", () -> client.create("guild", Clearing.class, blueprint));
     }
 
@@ -363,7 +367,7 @@ class OnceTest extends ClientTestBase {
         shuffled(random, List.of(rounds.split(",", -1))).forEach(round -> all.add(legs(random, areKnown, round)));
         Map<Desk, Desk> pairs = new LinkedHashMap<>();
         legs(random, areKnown, agents).forEach(leg -> pairs.put(leg.from(), leg.to()));
-        return client.once("key", () -> client.lookup("netter", Netting.class).net(all, pairs));
+        return client.once("key", () -> client.lookup("netter", Netting.class).net(byChance(all), byChance(pairs)));
     }
 
     private Set<Leg> legs(Random random, boolean areKnown, String pairs) {
@@ -373,7 +377,7 @@ class OnceTest extends ClientTestBase {
             Desk to = find(pair.substring(1));
             legs.add(areKnown ? new Leg(client.await(from), client.await(to)) : new Leg(from, to));
         }
-        return legs;
+        return byChance(legs);
     }
 
     @Test
@@ -388,8 +392,32 @@ class OnceTest extends ClientTestBase {
         Map<Desk, Long> amounts = new LinkedHashMap<>();
         shuffled(random, List.of(0, 1, 2)).forEach(index -> amounts.put(find(names[index]), index / 2L));
         var batch =
-                new Batch(new LinkedHashSet<>(fees.keySet()), fees, amounts, List.of(find(names[3]), find(names[4])));
+                new Batch(byChance(fees.keySet()), byChance(fees), byChance(amounts), List.of(find(names[3]), find(names[4])));
         return client.once("key", () -> client.lookup("house", Clearing.class).clear(batch));
+    }
+
+    /** As with {@code Set.of}, it has no order of its own. It happens to give these items in theirs. */
+    private static <T> Set<T> byChance(Collection<T> items) {
+        return new AbstractSet<>() {
+            @Override
+            public Iterator<T> iterator() {
+                return items.iterator();
+            }
+
+            @Override
+            public int size() {
+                return items.size();
+            }
+        };
+    }
+
+    private static <K, V> Map<K, V> byChance(Map<K, V> map) {
+        return new AbstractMap<>() {
+            @Override
+            public Set<Entry<K, V>> entrySet() {
+                return byChance(map.entrySet());
+            }
+        };
     }
 
     private static <T> List<T> shuffled(Random random, List<T> items) {

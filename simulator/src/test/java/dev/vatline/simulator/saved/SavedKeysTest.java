@@ -1,5 +1,8 @@
 package dev.vatline.simulator.saved;
 
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.base.Versions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,12 +65,12 @@ class SavedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the client no longer computes that release's hash", withExceptions = AssertionError.class)
     void aSetOfAlikeItemsInTheSameOrderGetsItsResult(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
-                Client client = open(cluster)) {
+                Client client = open(raised(cluster))) {
+            assertReused(client, net(client, true, "ac", "bb"), Certainty.UNKNOWN);
             Promise<Integer> retry = net(client, true, "ab", "bc");
             cluster.runUntil(retry::isSettled);
 
@@ -177,6 +180,12 @@ class SavedKeysTest {
 
     private static Book book(Client client, char name) {
         return client.lookup(String.valueOf(name), Book.class);
+    }
+
+    private static SavedCluster raised(SavedCluster cluster) {
+        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.SECOND)));
+        cluster.settle();
+        return cluster;
     }
 
     private static Client open(SavedCluster cluster) {

@@ -281,9 +281,6 @@ class WorkersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A client cannot tell a lane in a result from any other new object",
-            withExceptions = AssertionError.class)
     void aRetryOnALaneThatAVatHandsOutIsNotSaidNotToHaveRun() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         serveArchive();

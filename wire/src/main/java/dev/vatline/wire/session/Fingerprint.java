@@ -1,5 +1,6 @@
 package dev.vatline.wire.session;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
@@ -16,12 +17,44 @@ import java.util.Arrays;
  *     upgrade changes, and the client's own objects and promises. A decided promise counts as its outcome, and the others as
  *     numbers that no other process has. Before 0.5.0 it had no shapes or outcomes, and so was zero for most requests.
  * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
+ * @param details null before version 5
  */
-public record Fingerprint(long hash, long own, boolean isExact) {
+public record Fingerprint(long hash, long own, boolean isExact, @Nullable Details details) {
+    /**
+     * Further sums over the same request.
+     *
+     * @param values one in which all references are alike, and a decimal is no double
+     * @param hasGivenObjects whether it uses objects that vats gave it, which may be new on each attempt
+     * @param order one that counts the order of the sets and maps that have their own, or zero if none has
+     * @param formerHash what format 2 had for {@code hash}, or zero if that is the same
+     */
+    public record Details(long values, boolean hasGivenObjects, long order, long formerHash) {
+        private boolean contradicts(Details other) {
+            return values != other.values || (order != 0 && other.order != 0 && order != other.order);
+        }
+
+        private boolean mayDifferOnlyInNewObjects(Details other) {
+            return values == other.values && hasGivenObjects && other.hasGivenObjects;
+        }
+    }
+
+    /** The bits of its tag. */
+    private static final int IS_EXACT = 1;
+
+    private static final int HAS_DETAILS = 2;
+
     private static final int SHAPE_BITS = 40;
 
     /** The other bits of an {@code own} that has only shapes. Any number would do, if no earlier client's sum is likely to have it. */
     private static final long ONLY_SHAPES = 0x5A_9E5D;
+
+    public Fingerprint(long hash, long own, boolean isExact) {
+        this(hash, own, isExact, null);
+    }
+
+    public Fingerprint with(@Nullable Details details) {
+        return new Fingerprint(hash, own, isExact, details);
+    }
 
     /** For a request that has none of the client's own objects and promises. */
     public static Fingerprint ofValues(long hash, long shapes, boolean isExact) {
@@ -40,15 +73,24 @@ public record Fingerprint(long hash, long own, boolean isExact) {
     }
 
     public Match compare(Fingerprint later, boolean isOfSameProcess) {
+        if (details != null
+                && later.details != null
+                && (hash == later.hash ? details.contradicts(later.details) : details.mayDifferOnlyInNewObjects(later.details))) {
+            return Match.UNSURE;
+        }
         boolean areAlike = own == later.own;
         boolean lacksShapes = !isOfSameProcess && (own == 0 || later.own == 0);
         // Equal hashes have the client's own things in the same places. So if only one says that there are none, the
         // other is an earlier client's, whose sum was not zero for a set of alike items.
-        if (hash == later.hash && (areAlike || lacksShapes || hasOnlyShapes() != later.hasOnlyShapes())) {
+        if (later.hasHash(hash) && (areAlike || lacksShapes || hasOnlyShapes() != later.hasOnlyShapes())) {
             return Match.SAME;
         }
         boolean areComparable = isOfSameProcess || (areAlike && !lacksShapes);
         return areComparable && isExact && later.isExact ? Match.OTHER : Match.UNSURE;
+    }
+
+    private boolean hasHash(long earlier) {
+        return earlier == hash || (details != null && earlier != 0 && earlier == details.formerHash);
     }
 
     /** What a thing with this identity adds to a sum, at a place. */
@@ -84,11 +126,21 @@ public record Fingerprint(long hash, long own, boolean isExact) {
     }
 
     public void write(Encoder out) {
-        out.number(hash).number(own).flag(isExact);
+        out.number(hash).number(own).tag((isExact ? IS_EXACT : 0) | (details == null ? 0 : HAS_DETAILS));
+        if (details != null) {
+            out.number(details.values).flag(details.hasGivenObjects).number(details.order).number(details.formerHash);
+        }
     }
 
     public static Fingerprint read(Decoder in) {
-        return new Fingerprint(in.number(), in.number(), in.flag());
+        long hash = in.number();
+        long own = in.number();
+        int tag = in.tag();
+        if (tag > (IS_EXACT | HAS_DETAILS)) {
+            throw Decoder.unknown("fingerprint", tag);
+        }
+        return new Fingerprint(hash, own, (tag & IS_EXACT) != 0,
+                (tag & HAS_DETAILS) == 0 ? null : new Details(in.number(), in.flag(), in.number(), in.number()));
     }
 
     /** SplitMix64's step. */
