@@ -6,6 +6,6 @@
 
 **Not chosen.** Giving 30 seconds to every session that has sent no request would end a client that connects, idles, and is then cut off for a minute. A live client acknowledges its first lease at its next tick, so that is the better sign.
 
-**Cost.** A client that is cut off between its welcome and that acknowledgement, for over 30 seconds, now ends with `SessionEnded`. The kernel cannot tell it from one that has left. Each session's first alarm also rings once more.
+**Cost.** A client that is cut off between its welcome and that acknowledgement, for over 30 seconds, ended with `SessionEnded`, until [that was mended](client-cut-off-as-it-opened.md). Each session's first alarm also rings once more.
 
 **Tests.** `CloseTest.aClientThatClosesBeforeTheKernel*`. `SessionsTest.aSessionThatDiesWithItsLeader*` shows that an idle client keeps its whole lifetime.

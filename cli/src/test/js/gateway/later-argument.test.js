@@ -21,17 +21,17 @@ if (ring === "call") {
 
     await isAnswered(added);
   });
-} else if (ring === "answer") {
-  test("so does one that waits for a callback's answer that passes that reference", async (t) => {
+} else if (ring === "step") {
+  test("so does one that waits for a vat's step, which waits for such an answer", async (t) => {
     const root = session(t).lookup("play-0");
     const play = await root.fresh();
     class Picker extends RpcTarget {
-      next() {
+      add() {
         return play.dup();
       }
     }
 
-    await isAnswered(play.add(root.nextOf(new Picker()).name()));
+    await isAnswered(play.add(root.certaintyOfTelling(new Picker(), 1)));
   });
 } else {
   test("so does a call to JavaScript whose argument waits for another call to that object", async (t) => {

@@ -38,6 +38,8 @@ final class Binder {
     /** The one that the latest connection speaks. A cluster's never falls. */
     int version;
 
+    boolean notesPipelines;
+
     private int unansweredProbes;
     private boolean hasAskedForNames;
 
@@ -268,6 +270,9 @@ final class Binder {
                 if (result != null && !result.isUnkept()) {
                     result.claim.look = Held.Look.UNSEEN;
                     keep(result, name, acts);
+                    if (notesPipelines && target.isUnsettled()) {
+                        result.pipeline = Dependents.pipelineAfter(target);
+                    }
                 } else if (result != null) {
                     result.claim.kernelName = name; // Not kept: only the rest of this request can mention it.
                 }

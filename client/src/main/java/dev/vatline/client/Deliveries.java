@@ -19,12 +19,14 @@ final class Deliveries {
             Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments, List<Held> brought) {}
 
     private final ClientScope scope;
+    private final Dependents dependents;
     private final Executor executor;
 
     private boolean stopped;
     private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
 
-    Deliveries(ClientScope scope, Executor executor) {
+    Deliveries(ClientScope scope, Dependents dependents, Executor executor) {
+        this.dependents = dependents;
         this.scope = scope;
         this.executor = executor;
     }
@@ -69,7 +71,8 @@ final class Deliveries {
         Caller caller = scope.caller();
         ExportedObject.Target target = call.export == null ? null : call.export.target;
         if (target != null && target.object() instanceof Relay.Guest guest) {
-            guest.called(call.event.message(), outcome -> {
+            guest.called(call.event.call(), call.event.message(), outcome -> {
+                dependents.answered(call.event.call());
                 answer(caller, call.event.call(), outcome, handling);
                 call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
             });

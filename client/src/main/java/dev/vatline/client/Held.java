@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.wire.Value;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Scope;
@@ -84,6 +85,9 @@ final class Held implements NameHandle {
     /** For a worker's batch: takes the references of its outcome as they arrive. */
     @Nullable
     Loan arrivals;
+
+    /** For a relay's result: the kernel's names of promises that must settle before its call can run. */
+    long[] pipeline = Value.EMPTY.references();
 
     /** Whether it is a promise of room to send. */
     boolean isRoom;
@@ -268,6 +272,7 @@ final class Held implements NameHandle {
                 lookup.noteOutcome(result, inside);
             }
             outcome = result;
+            pipeline = Value.EMPTY.references();
             waiting = settled;
             settled = null;
             if (collectable) {

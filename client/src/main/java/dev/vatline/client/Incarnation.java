@@ -37,6 +37,7 @@ final class Incarnation implements Line.Owner {
     final Line line;
     final Deliveries deliveries;
     final ClientScope scope;
+    final Dependents dependents = new Dependents();
     final RefusedRequests refusals = new RefusedRequests();
 
     /** Runs if the kernel does not have this lasting session, which has expired or has yet to be opened there. */
@@ -77,7 +78,7 @@ final class Incarnation implements Line.Owner {
         this.environment = environment;
         WorkQueue intake = new WorkQueue(options.unsavedBytes(), () -> onLoop(this::pump));
         scope = new ClientScope(intake, environment.threads(), environment.random(), refusals);
-        deliveries = new Deliveries(scope, environment.threads().objects());
+        deliveries = new Deliveries(scope, dependents, environment.threads().objects());
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         var ignored = new IgnoredFailures(environment, ticker::wake);
         holdback = new Holdback(scope.host, intake, unbound::add);
@@ -132,6 +133,13 @@ final class Incarnation implements Line.Owner {
         flush(false);
     }
 
+    /** Empty until the kernel has said, which the first use asks it to. */
+    List<Long> dependentsOf(long call) {
+        List<Long> promises = dependents.of(call);
+        guard(() -> flush(false));
+        return promises;
+    }
+
     /** Whether it ended while something that the program had sent was not known to be saved. */
     boolean lostWork() {
         return lostWork;
@@ -173,6 +181,7 @@ final class Incarnation implements Line.Owner {
         attached = false;
         mayExist = true;
         previews.connectionOpened();
+        dependents.connectionOpened();
         line.send(List.of(new FromClient.Attach(
                 name,
                 options.session() != null,
@@ -230,6 +239,7 @@ final class Incarnation implements Line.Owner {
                     }
                 }
                 case ToClient.Preview preview -> previews.add(preview);
+                case ToClient.Dependents answer -> dependents.heard(answer);
                 case ToClient.Displaced _ -> {
                     wasDisplaced = true;
                     line.reopen();
@@ -394,6 +404,10 @@ final class Incarnation implements Line.Owner {
             }
         }
         binder.listIgnoredRefusals();
+        List<FromClient> questions = dependents.takeQuestions(binder.version);
+        if (!questions.isEmpty()) {
+            line.send(questions);
+        }
         while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
             List<FromClient> packet = outbox.takePacket();
             if (!holdsEvents && receipts.isOwed(true)) {

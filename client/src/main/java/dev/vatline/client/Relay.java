@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.stream.LongStream;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
@@ -33,7 +34,7 @@ public final class Relay {
     /** An object of the party that the relay speaks for. */
     public interface Guest extends Remote {
         /** Calls come in order. The references in a message are held until it has been answered. */
-        void called(Value message, Consumer<Outcome> answer);
+        void called(long call, Value message, Consumer<Outcome> answer);
 
         /** Nothing in the cluster refers to it any more. It must not use the relay before it returns. */
         void collected();
@@ -64,6 +65,7 @@ public final class Relay {
         this.loop = loop;
         session = new Incarnation(options, environment);
         session.scope.isOfRelay = true;
+        session.binder.notesPipelines = true;
         // The rest is for the acts around the values, and for earlier requests in the same packet.
         session.binder.mostValueBytes = mostPacketBytes / 4L * 3;
         lifecycle = new Lifecycle(options, environment, session);
@@ -152,6 +154,22 @@ public final class Relay {
     /** A promise's outcome. Unlike asking the {@link #scope}, this does not count as a look at its failure. */
     public @Nullable Outcome peek(NameHandle promise) {
         return session.scope.own(promise).outcome();
+    }
+
+    /**
+     * Names of promises that cannot settle before a guest's call is answered. There are none until the cluster has said, which the
+     * first use asks it to.
+     */
+    public List<Long> dependentsOf(long call) {
+        return session.dependentsOf(call);
+    }
+
+    /** Such names for an unsettled promise, and for those that its call is pipelined on. */
+    public LongStream neededBy(NameHandle promise) {
+        Held held = session.scope.own(promise);
+        return held.isUnsettled()
+                ? LongStream.concat(LongStream.of(held.claim.kernelName), LongStream.of(held.pipeline))
+                : LongStream.empty();
     }
 
     /** Whether more may be sent. If not, the task runs once more may. */

@@ -240,7 +240,6 @@ class SessionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a second attach is taken however late it is", withExceptions = AssertionError.class)
     void aDeadProcessWhoseSecondAttachIsLateDoesNotShutOutANewerOne() {
         Kernel kernel = Kernel.open(0, new MemoryRows(), _ -> null, SETTINGS);
         kernel.setTime(0, 0);

@@ -39,7 +39,7 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "later", "errors"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "later", "errors", "rings"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
     }
@@ -57,11 +57,9 @@ class GatewayIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an answer that passes its reference waits behind it",
-            withExceptions = AssertionError.class)
-    void aCallWhoseArgumentWaitsForACallbackIsAnswered() throws Exception {
-        Scripts.run(cluster, "gateway/later-argument.test.js", Map.of("RING", "answer"));
+    @ExpectedToFail(value = "the gateway cannot see what a vat's step waits for", withExceptions = AssertionError.class)
+    void aCallWhoseArgumentWaitsForACallbackThroughAStepIsAnswered() throws Exception {
+        Scripts.run(cluster, "gateway/later-argument.test.js", Map.of("RING", "step"));
     }
 
     @Test

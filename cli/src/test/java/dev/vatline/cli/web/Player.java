@@ -200,6 +200,11 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Integer> addNameOfHeld(Playground other) {
+        return other.add(held().as(Playground.class).name());
+    }
+
+    @Override
     public Promise<Object> held() {
         return deferred().promise();
     }

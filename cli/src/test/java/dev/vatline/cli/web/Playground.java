@@ -79,6 +79,9 @@ interface Playground extends Remote {
     /** Adds {@link #held} to the other, and then an item. */
     void tellHeldThen(Playground other, Object item);
 
+    /** Adds the name of whatever {@link #settle} is given. */
+    Promise<Integer> addNameOfHeld(Playground other);
+
     /** A promise that {@link #settle} and {@link #resolver} decide. */
     Promise<Object> held();
 

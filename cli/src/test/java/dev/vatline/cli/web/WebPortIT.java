@@ -1,5 +1,6 @@
 package dev.vatline.cli.web;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -278,6 +279,15 @@ class WebPortIT {
                 .isEqualTo(first);
         assertThat(post(node(1), "order", call.formatted("\"b\": 1, \"a\": 2")).join())
                 .matches("409 .*NOT_RUN.*");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a true retry can have the very same text", withExceptions = AssertionError.class)
+    void aRequestThatMeansAnotherOrderDoesNotGetTheFirstResult() {
+        String call = "{\"vat\": \"play-0\", \"method\": \"echo\", \"arguments\": [{%s}]}";
+        String first = post(node(0), "meant", call.formatted("\"a\": 1, \"b\": 2")).join();
+
+        assertThat(post(node(0), "meant", call.formatted("\"b\": 2, \"a\": 1")).join()).isNotEqualTo(first);
     }
 
     @Test

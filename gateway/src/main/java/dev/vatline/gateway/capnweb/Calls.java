@@ -121,7 +121,7 @@ final class Calls {
     }
 
     private void submit(Slot.@Nullable Path target, Expression arguments, Slot result, Dispatcher.Action action) {
-        dispatcher.submit(target, arguments, cause -> slots.fail(result, Problems.notSent(cause)), action);
+        dispatcher.submit(target, arguments, result, cause -> slots.fail(result, Problems.notSent(cause)), action);
     }
 
     private void follow(Slot result, Remote promise) {

@@ -1,5 +1,7 @@
 package dev.vatline.gateway.capnweb;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
 import dev.vatline.api.Failure;
 import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
@@ -57,6 +59,18 @@ final class Dispatcher {
         /** The promises that its target is a field of, while that is not known. */
         List<NameHandle> holders = List.of();
 
+        /** The promises and undecided slots that its target lacked, and that its arguments did. */
+        Set<Object> targetNeeds = Set.of();
+
+        Set<Object> valuesNeed = Set.of();
+
+        @Nullable
+        Slot result;
+
+        /** The call on one of JavaScript's objects that it answers. */
+        long answers = Names.NONE;
+
+        boolean isInRing;
         boolean hasTarget;
         boolean hasValues;
         boolean awaitsTarget;
@@ -79,6 +93,7 @@ final class Dispatcher {
     private final Consumer<Failure> broke;
     private final SequencedSet<Step> waiting = new LinkedHashSet<>();
     private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
+    private final RingSearch rings;
     private long waitingBytes;
     private boolean isScheduled;
     private boolean stopsAtRefusal;
@@ -101,6 +116,7 @@ final class Dispatcher {
         this.slots = slots;
         this.share = share;
         this.changed = changed;
+        rings = new RingSearch(loop, this::breakRings);
     }
 
     /**
@@ -108,14 +124,29 @@ final class Dispatcher {
      *
      * @param refusal hears why the action did not run, or what it threw
      */
-    void submit(Slot.@Nullable Path target, Expression arguments, Consumer<Failure> refusal, Action action) {
+    void submit(Slot.@Nullable Path target, Expression arguments, Slot result, Consumer<Failure> refusal, Action action) {
         Step step = new Step(target, arguments, refusal, action);
+        step.result = result;
+        submit(step);
+    }
+
+    /** The same for the answer to a call on one of JavaScript's objects. */
+    void answer(long call, Expression value, Consumer<Failure> refusal, Action action) {
+        Step step = new Step(null, value, refusal, action);
+        step.answers = call;
+        submit(step);
+    }
+
+    private void submit(Step step) {
         if (waiting.isEmpty() && attempt(step, Set.of())) {
             return;
         }
         waiting.add(step);
-        count(arguments.bytes());
+        count(step.arguments.bytes());
         schedule();
+        if (step.answers != Names.NONE) {
+            rings.start();
+        }
     }
 
     /** Runs a task once every call that has been submitted is sent. */
@@ -190,11 +221,7 @@ final class Dispatcher {
                 }
             } else {
                 lastKept = step;
-                blocked.addAll(step.holders);
-                NameHandle target = References.handleOf(step.target);
-                if (target != null) {
-                    blocked.add(resolved(target));
-                }
+                block(step, blocked);
             }
         }
         if (waiting.isEmpty()) {
@@ -203,6 +230,58 @@ final class Dispatcher {
         }
         due.forEach(Runnable::run);
         changed.run();
+    }
+
+    private void block(Step step, Set<NameHandle> blocked) {
+        blocked.addAll(step.holders);
+        NameHandle target = References.handleOf(step.target);
+        if (target != null) {
+            blocked.add(resolved(target));
+        }
+    }
+
+    /** Refuses each call that holds back an answer that it needs. Returns whether any answer waits. */
+    private boolean breakRings() {
+        List<Step> steps = List.copyOf(waiting);
+        List<Step> answers = steps.stream().filter(step -> step.answers != Names.NONE).toList();
+        Map<Long, Step> deciders = new HashMap<>();
+        for (Step answer : answers) {
+            if (answer.hasValues) {
+                relay.dependentsOf(answer.answers).forEach(promise -> deciders.put(promise, answer));
+            }
+        }
+        for (int index = 0; index < steps.size() && !deciders.isEmpty(); index++) {
+            List<Step> rest = steps.subList(index, steps.size());
+            Step step = rest.getFirst();
+            step.isInRing |= Stream.concat(step.targetNeeds.stream(), step.valuesNeed.stream())
+                    .filter(NameHandle.class::isInstance)
+                    .flatMapToLong(promise -> relay.neededBy((NameHandle) promise))
+                    .mapToObj(deciders::get)
+                    .anyMatch(answer -> answer != null && holdsBack(rest, answer));
+            if (step.isInRing) {
+                schedule();
+            }
+        }
+        return !answers.isEmpty();
+    }
+
+    /** Whether an answer must wait for the first of some steps, directly or behind others of them. */
+    private boolean holdsBack(List<Step> steps, Step answer) {
+        Set<NameHandle> blocked = new HashSet<>();
+        Set<@Nullable Slot> unsent = new HashSet<>();
+        for (Step step : steps) {
+            boolean isHeld = step == steps.getFirst()
+                    || step.targetNeeds.stream().anyMatch(unsent::contains)
+                    || step.valuesNeed.stream().anyMatch(unsent::contains)
+                    || isBehind(step, blocked);
+            if (step == answer) {
+                return isHeld;
+            } else if (isHeld) {
+                block(step, blocked);
+                unsent.add(step.result);
+            }
+        }
+        return false;
     }
 
     /** Returns whether the step is over. */
@@ -216,6 +295,9 @@ final class Dispatcher {
         try {
             if (hasStopped && step.targetPath != null) {
                 throw Problems.notRun("SessionEnded", "the JavaScript session has ended");
+            }
+            if (step.isInRing) {
+                throw Problems.waitsForItself();
             }
             evaluate(step);
             if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
@@ -244,6 +326,7 @@ final class Dispatcher {
             step.target = evaluation.target(Objects.requireNonNull(step.targetPath));
             step.hasTarget = evaluation.isComplete();
             step.holders = evaluation.awaitedPromises();
+            step.targetNeeds = evaluation.awaited();
             if (!step.hasTarget && !step.awaitsTarget) {
                 step.awaitsTarget = true;
                 evaluation.whenWorthRepeating(() -> {
@@ -261,6 +344,7 @@ final class Dispatcher {
             step.hasValues = evaluation.isComplete();
             step.awaitsValues = !step.hasValues;
             step.passed = evaluation.references();
+            step.valuesNeed = evaluation.awaited();
             evaluation.whenWorthRepeating(() -> {
                 step.awaitsValues = false;
                 schedule();

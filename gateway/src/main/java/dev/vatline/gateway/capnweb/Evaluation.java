@@ -114,6 +114,11 @@ final class Evaluation {
                 .toList();
     }
 
+    /** Those promises, and the undecided slots. */
+    Set<Object> awaited() {
+        return Set.copyOf(waits.keySet());
+    }
+
     void whenWorthRepeating(Runnable task) {
         int[] left = {waits.size()};
         waits.values()

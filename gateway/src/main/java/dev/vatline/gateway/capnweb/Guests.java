@@ -1,5 +1,11 @@
 package dev.vatline.gateway.capnweb;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import dev.vatline.values.NameHandle;
+import dev.vatline.base.Names;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
@@ -124,7 +130,28 @@ final class Guests {
         return new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details());
     }
 
-    private record Call(Value message, Consumer<Outcome> answer) {}
+    private record Call(long number, Value message, Consumer<Outcome> answer) {}
+
+    /** The unsettled promises in a value, also inside its settled ones. */
+    private List<NameHandle> unsettledIn(Value value) {
+        List<NameHandle> found = new ArrayList<>();
+        Set<Long> seen = new HashSet<>();
+        var rest = new ArrayDeque<>(List.of(value.references()));
+        while (!rest.isEmpty()) {
+            for (long name : rest.remove()) {
+                if (Names.isPromise(name) && seen.add(name)) {
+                    NameHandle promise = relay.scope().handle(name);
+                    Outcome outcome = relay.peek(promise);
+                    if (outcome == null) {
+                        found.add(promise);
+                    } else {
+                        rest.add(outcome.references());
+                    }
+                }
+            }
+        }
+        return found;
+    }
 
     /**
      * The client would hold a call until the promises in it resolve, and run later calls first. So calls wait here, and
@@ -133,6 +160,11 @@ final class Guests {
     private final class Guest implements Relay.Guest {
         private final long id;
         private final Queue<Call> calls = new ArrayDeque<>(1);
+        private final RingSearch rings = new RingSearch(loop, this::breakRing);
+
+        /** The first call, until it has been delivered or refused. */
+        private @Nullable Call unread;
+
         private boolean isCollected;
 
         Guest(long id) {
@@ -140,11 +172,32 @@ final class Guests {
         }
 
         @Override
-        public void called(Value message, Consumer<Outcome> answer) {
-            calls.add(new Call(message, answer));
+        public void called(long number, Value message, Consumer<Outcome> answer) {
+            calls.add(new Call(number, message, answer));
             if (calls.size() == 1) {
                 next();
+            } else {
+                rings.start();
             }
+        }
+
+        /** Refuses the first call if it needs the result of one behind it. Returns whether any is behind another. */
+        private boolean breakRing() {
+            Call first = unread;
+            if (first != null) {
+                Set<Long> needed = unsettledIn(first.message).stream()
+                        .flatMapToLong(relay::neededBy)
+                        .boxed()
+                        .collect(Collectors.toSet());
+                if (!needed.isEmpty()
+                        && calls.stream()
+                                .skip(1)
+                                .flatMap(later -> relay.dependentsOf(later.number).stream())
+                                .anyMatch(needed::contains)) {
+                    refuse(first, Problems.waitsForItself());
+                }
+            }
+            return calls.size() > 1 && !outlet.isClosed();
         }
 
         @Override
@@ -167,7 +220,12 @@ final class Guests {
                 }
                 return;
             }
+            unread = call;
             Unfolding.run(() -> read(call));
+        }
+
+        private boolean isUnread(Call call) {
+            return unread != null && unread.number == call.number;
         }
 
         private void read(Call call) {
@@ -177,8 +235,12 @@ final class Guests {
                 Evaluation.whenKnown(
                         relay,
                         outlet,
-                        () -> decoded,
-                        message -> deliver(call, message),
+                        () -> isUnread(call) ? decoded : null,
+                        message -> {
+                            if (isUnread(call)) {
+                                deliver(call, message);
+                            }
+                        },
                         failure -> refuse(call, inAnArgument(failure)));
             } catch (ValueException malformed) {
                 refuse(call, Problems.notSent(malformed));
@@ -208,8 +270,8 @@ final class Guests {
 
         private void answer(Call call, Slot result) {
             var value = new Expression(new Slot.Path(result, List.of()), List.of(result), true, 0);
-            dispatcher.submit(
-                    null,
+            dispatcher.answer(
+                    call.number,
                     value,
                     cause -> call.answer.accept(Outcomes.threw(cause, Problems.ORIGIN)),
                     (_, returned) -> call.answer.accept(Outcomes.of(returned, relay.scope())));
@@ -222,6 +284,7 @@ final class Guests {
 
         /** The call stays first until then, so that a long queue needs no deep stack and a new call does not pass. */
         private void done() {
+            unread = null;
             if (calls.size() == 1) {
                 calls.remove();
                 next();

@@ -29,6 +29,10 @@ final class Problems {
         return notRun("NotCallable", why);
     }
 
+    static Failure waitsForItself() {
+        return notRun("Cycle", "this call waits for a value that depends on a call or an answer that must follow it");
+    }
+
     static Failure gone() {
         return unknown(
                 "ResultGone",

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.session;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Mail;
@@ -23,6 +25,9 @@ final class Attachment {
 
     /** {@link Names#NONE} until it attaches, and again once it is over. */
     long session = Names.NONE;
+
+    /** How much later its process may have begun than its session says, until that shows that it is alive. */
+    long doubtMillis;
 
     boolean isOver;
     boolean isGreeted;
@@ -50,6 +55,9 @@ final class Attachment {
 
     /** The numbers of the unsent events that may be previewed. */
     final Deque<Long> certainEvents = new ArrayDeque<>(0);
+
+    /** The open calls whose dependents it has asked for, and has yet to be told. */
+    final Set<Long> askedCalls = LinkedHashSet.newLinkedHashSet(0);
 
     Attachment(long connection, Principal principal, long welcomedMillis, ArrivedParts parts) {
         this.welcomedMillis = welcomedMillis;

@@ -116,6 +116,10 @@ public final class Clients {
             end(attachment, Cause.BREACH, "a connection must attach once, before anything else");
             return;
         }
+        if (attachment.doubtMillis > 0 && attachment.isGreeted) {
+            sessions.edit(attachment.session).openedMillis += attachment.doubtMillis;
+            attachment.doubtMillis = 0;
+        }
         switch (message) {
             case FromClient.Attach attach -> attach(attachment, attach);
             case FromClient.Request request -> {
@@ -137,6 +141,12 @@ public final class Clients {
                 attachment.unacknowledgedBytes -= bytesBefore - session.eventBytes;
                 if (wasFull) {
                     sessions.wake(session);
+                }
+            }
+            case FromClient.AskDependents(long call) -> {
+                if (sessions.openCalls.isDelivered(sessions.peek(attachment.session), call)) {
+                    attachment.askedCalls.add(call);
+                    events.noteNews(attachment.session);
                 }
             }
             case FromClient.Leave _ -> leave(attachment, Cause.LEFT, "the client has left", FAREWELL_BYTES);
@@ -167,6 +177,9 @@ public final class Clients {
             return;
         }
         Session session = sessions.find(attachment.principal, attach);
+        if (session == null && !attach.lasting()) {
+            session = takeUp(attachment, attach);
+        }
         boolean returns = session != null && session.hasIncarnation && session.incarnation == attach.incarnation();
         if (!returns && (attach.resume() || (session == null && attach.lasting() && hasDirectory))) {
             turnAway(attachment, attach, session);
@@ -209,13 +222,26 @@ public final class Clients {
         if (returns) {
             events.acknowledge(session, attach.eventsSeen());
         } else {
-            sessions.begin(session, attach.incarnation());
-            session.openedMillis = openedMillis;
+            sessions.begin(session, attach.incarnation(), null);
+            // A dead process must not count as newer than it was.
+            attachment.doubtMillis = lateMillis > TIE_MILLIS ? Math.min(lateMillis, openedMillis) : 0;
+            session.openedMillis = openedMillis - attachment.doubtMillis;
         }
         attachment.session = session.id;
         attachment.eventsSent = session.events.head();
         sessions.connect(session, attachment);
         events.noteNews(session.id);
+    }
+
+    /** Starts a session again that was set aside, just as it first began. */
+    private @Nullable Session takeUp(Attachment attachment, FromClient.Attach attach) {
+        Leases.Spare lent = sessions.partings.takeUp(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
+        if (lent == null) {
+            return null;
+        }
+        Session session = sessions.add(attachment.principal.name(), attach.session(), false);
+        sessions.begin(session, attach.incarnation(), lent);
+        return session;
     }
 
     /** A time to come says nothing: it is from a kernel that was ahead of this one, and that format 3 merged into it. */

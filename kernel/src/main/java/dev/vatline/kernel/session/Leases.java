@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.session.Event;
@@ -18,7 +19,7 @@ final class Leases {
     private static final long NO_LEASE = Names.SERIALS;
 
     /** No saved request has used a serial number of these leases after {@code lastSerial}. */
-    private record Spare(long lease, long nextLease, long lastSerial) {}
+    record Spare(long lease, long nextLease, long lastSerial) {}
 
     private final Store store;
     private final Events events;
@@ -31,9 +32,9 @@ final class Leases {
         this.events = events;
     }
 
-    /** Gives a new incarnation its leases. */
-    void lend(Session session) {
-        Spare spare = spares.poll();
+    /** Gives a new incarnation its leases, which are those that it was {@code lent} before, if any. */
+    void lend(Session session, @Nullable Spare lent) {
+        Spare spare = lent == null ? spares.poll() : lent;
         if (spare == null) {
             long first = store.takeSerials(FIRST_SERIALS);
             spare = new Spare(first + FIRST_SERIALS - Session.LEASE_SERIALS, NO_LEASE, first - 1);

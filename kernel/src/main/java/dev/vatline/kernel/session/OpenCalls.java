@@ -1,5 +1,7 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.kernel.frame.Reply;
+import java.util.stream.Stream;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -130,6 +132,15 @@ public final class OpenCalls {
     boolean isDelivered(Session session, long id) {
         Row row = id <= session.lastDelivered ? calls.peek(session.id, id) : null;
         return row != null && !wasPassedOver(session, id, row.call);
+    }
+
+    /** The promises that wait for a call's outcome, as far as its reply names them. */
+    List<Long> dependents(long session, long id) {
+        Row row = calls.peek(session, id);
+        Reply reply = row == null ? Reply.NONE : row.call.reply();
+        return Stream.of(reply.place(), reply.watcher() == null ? Names.NONE : reply.watcher().ticket())
+                .filter(name -> name != Names.NONE)
+                .toList();
     }
 
     boolean awaitsClaim(Session session, Call call) {

@@ -88,7 +88,7 @@ public final class Reports {
             sharedBytes -= givenBytes;
             bulkBytes -= isBulk ? givenBytes : 0;
             preview(attachment, session, pressure, outputs);
-            waitMillis = attachment.eventsSent < session.events.tail() ? RETRY_MILLIS : waitMillis;
+            waitMillis = attachment.eventsSent < session.events.tail() || !attachment.askedCalls.isEmpty() ? RETRY_MILLIS : waitMillis;
             if (waitMillis > 0) {
                 (givenBytes > 0 ? served : waiting).add(id);
                 retryMillis = Math.min(retryMillis, store.timeMillis() + waitMillis);
@@ -135,6 +135,13 @@ public final class Reports {
         if (attachment.eventsSent >= attachment.eventsBeforeSaved && attachment.savedSent < attachment.savedNext) {
             messages.add(new ToClient.Saved(attachment.savedNext));
             attachment.savedSent = attachment.savedNext;
+        }
+        if (givenBytes < allowedBytes && !attachment.askedCalls.isEmpty()) {
+            for (long call : attachment.askedCalls) {
+                messages.add(new ToClient.Dependents(call, sessions.openCalls.dependents(session.id, call)));
+                givenBytes += EVENT_OVERHEAD_BYTES;
+            }
+            attachment.askedCalls.clear();
         }
         if (attachment.allowedBytes != windowBytes) {
             messages.add(new ToClient.Allowed(windowBytes));

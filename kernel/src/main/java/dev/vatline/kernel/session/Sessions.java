@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -42,7 +43,7 @@ public final class Sessions {
     private final Alarms alarms;
     private final Events events;
     final Leases leases;
-    private final OpenCalls openCalls;
+    final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
 
@@ -106,14 +107,18 @@ public final class Sessions {
         rows.setWhenEnded(session == null ? add(open.holder(), open.name(), true) : session, open.whenEnded());
     }
 
-    /** Starts an incarnation, in place of any other. */
-    void begin(Session session, long incarnation) {
+    /**
+     * Starts an incarnation, in place of any other.
+     *
+     * @param lent the leases that it may already know
+     */
+    void begin(Session session, long incarnation, Leases.@Nullable Spare lent) {
         finish(session);
         session.hasIncarnation = true;
         session.incarnation = incarnation;
         session.maker = store.kernel();
         rows.published(session).forEach(event -> events.add(session, event));
-        leases.lend(session);
+        leases.lend(session, lent);
     }
 
     /** Ends the incarnation, and the session too unless it is lasting. */
@@ -178,6 +183,14 @@ public final class Sessions {
             session.alarmMillis = store.timeMillis() + remainingMillis;
             alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, id, id, sinceMillis));
         } else {
+            if (store.version() >= Versions.SECOND
+                    && !session.isLasting
+                    && lifetimeMillis < settings.sessionMillis()
+                    && session.maker == store.kernel()) {
+                partings.setAside(session, settings.sessionMillis() - lifetimeMillis);
+                // Its leases must go to nobody else.
+                session.hasIncarnation = false;
+            }
             end(session);
         }
     }

@@ -114,7 +114,6 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the kernel takes it for a client that has left", withExceptions = AssertionError.class)
     void aClientThatIsCutOffJustAsItOpensKeepsASession() {
         SimulatedClient process = world.clientProcess("unnamed", "east");
         process.client().kernel();
@@ -125,6 +124,38 @@ class TakeOverTest extends ClientTestBase {
         world.run(Duration.ofSeconds(30));
 
         assertThat(process.client().ended()).isNotDone();
+    }
+
+    @Test
+    void whatItSendsMeanwhileRunsOnceEvenUnderAnotherLeader() {
+        Client other = world.client("west");
+        Desk desk = desk(other, "desk", WEST);
+        SimulatedClient process = world.clientProcess("unnamed", "east");
+        Client client = process.client();
+        int kernel = client.kernel();
+        var cut = cutOff(process);
+        var noted = client.lookup("desk", Desk.class).note(1);
+        world.run(Duration.ofMinutes(1));
+        Client neighbour = world.clientProcess("neighbour", "east", options -> options.onKernel(kernel)).client();
+        Desk kept = neighbour.lookup("desk", Desk.class);
+        neighbour.await(kept.note(2));
+        world.leaderOf(kernel).crash();
+        world.run(Duration.ofMinutes(1));
+        cut.mend();
+
+        assertThat(client.await(noted)).isEqualTo(2);
+        assertThat(other.await(desk.notes())).containsExactly(2L, 1L);
+    }
+
+    @Test
+    void itStillExpiresAfterASessionsLifetime() {
+        SimulatedClient process = world.clientProcess("unnamed", "east");
+        process.client().kernel();
+        var cut = cutOff(process);
+        world.run(Duration.ofMinutes(11));
+        cut.mend();
+
+        assertThat(world.await(process.client().ended())).hasMessageContaining("expired");
     }
 
     @Test

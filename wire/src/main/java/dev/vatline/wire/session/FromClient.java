@@ -64,6 +64,9 @@ public sealed interface FromClient {
     /** Says that every event up to this number has been handled. */
     record Acknowledge(long event) implements FromClient {}
 
+    /** Asks for the {@link ToClient.Dependents} of a call that it has not answered. From version 5. */
+    record AskDependents(long call) implements FromClient {}
+
     /** Ends this incarnation, and releases what it holds. A session that is not lasting ends with it. */
     record Leave() implements FromClient {}
 
@@ -118,6 +121,7 @@ public sealed interface FromClient {
                         .optional(request.trace, Trace::write);
             case Acknowledge(long event) -> out.tag(2).number(event);
             case Leave _ -> out.tag(3);
+            case AskDependents(long call) -> out.tag(4).name(call);
         }
     }
 
@@ -137,6 +141,7 @@ public sealed interface FromClient {
                         in.optional(Trace::read));
             case 2 -> new Acknowledge(in.number());
             case 3 -> new Leave();
+            case 4 -> new AskDependents(in.name());
             default -> throw Decoder.unknown("client message", tag);
         };
     }

@@ -66,6 +66,9 @@ public sealed interface ToClient {
     /** Until the next of these, the client starts no call while it has this much unsaved. At first that is nothing. */
     record Allowed(long unsavedBytes) implements ToClient {}
 
+    /** Promises that cannot settle before the client answers a call. There may be others. */
+    record Dependents(long call, List<Long> promises) implements ToClient {}
+
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
     }
@@ -95,6 +98,8 @@ public sealed interface ToClient {
             case Ended(Cause cause, String reason) -> out.tag(3).choice(cause).text(reason);
             case Displaced _ -> out.tag(4);
             case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
+            case Dependents(long call, List<Long> promises) ->
+                out.tag(7).name(call).list(promises, (promise, to) -> to.name(promise));
             case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
         }
     }
@@ -109,6 +114,7 @@ public sealed interface ToClient {
             case 4 -> new Displaced();
             case 5 -> new Allowed(in.amount());
             case 6 -> new Preview(in.number(), readPreviewed(in));
+            case 7 -> new Dependents(in.name(), in.list(Decoder::name));
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }
