@@ -2,13 +2,6 @@
 
 Each was found by reading, or seen once and not explained. None has a test. Those that have one are the [known issues](../docs/known-issues.md).
 
-## Could lose data or answer wrongly
-
-| Where | What |
-|---|---|
-| Workers | An answer does not wait for a `once` that its method sent, and that is still held for a promise. A crash could lose that call. |
-| Keys | Fingerprints ignore the order of a map's entries, which a vat can see. |
-
 ## Could stop, wait or leak
 
 | Where | What |

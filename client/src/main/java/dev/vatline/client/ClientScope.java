@@ -1,10 +1,9 @@
 package dev.vatline.client;
 
-import dev.vatline.values.Orders;
-import java.util.BitSet;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.Orders;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -12,6 +11,7 @@ import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import java.util.BitSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,19 +1,19 @@
 package dev.vatline.client;
 
-import java.util.Objects;
-import dev.vatline.values.ValueHash.Way;
-import dev.vatline.base.Versions;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.values.ValueHash;
+import dev.vatline.values.ValueHash.Way;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Takes the fingerprint of a block of calls, once its promises have settled and its handles have the kernel's names. */
 final class Fingerprinter {
@@ -34,7 +34,8 @@ final class Fingerprinter {
     private boolean hasOwn;
     private boolean isExact = true;
 
-    private Fingerprinter(Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
+    private Fingerprinter(
+            Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
         this.way = way;
         this.tellsObjects = tellsObjects;
         this.identities = identities;
@@ -83,7 +84,8 @@ final class Fingerprinter {
         } else if (step instanceof Draft.Resolve resolve) {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
-                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false, way), resolve.mentions());
+                case Outcome.Data(Value value) ->
+                    add(mix(index, 3), new ValueHash(value, false, way), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->

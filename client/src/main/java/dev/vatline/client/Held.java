@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import dev.vatline.wire.Value;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Scope;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.List;

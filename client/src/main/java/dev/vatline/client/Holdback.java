@@ -1,23 +1,23 @@
 package dev.vatline.client;
 
 import dev.vatline.values.Values;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.HashSet;
-import java.util.SequencedSet;
 import dev.vatline.values.directory.HostDirectory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Holds a keyed request back until the promises from outside its block have settled, so that its fingerprint is complete and its
@@ -185,7 +185,11 @@ final class Holdback {
                     "The request with the key {} has waited for over a minute for {}, and is not saved. {} sends and waits"
                             + " are held back. If such a promise depends on one of them, they wait for ever.",
                     Values.quote(draft.once.key()),
-                    draft.awaitedPromises().stream().map(Held::show).distinct().limit(5).toList(),
+                    draft.awaitedPromises().stream()
+                            .map(Held::show)
+                            .distinct()
+                            .limit(5)
+                            .toList(),
                     all.size());
         }
         oldest = first;

@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import dev.vatline.values.Orders;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
+import dev.vatline.values.Orders;
 import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import java.util.stream.LongStream;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

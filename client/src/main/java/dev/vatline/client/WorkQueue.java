@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -184,7 +184,8 @@ class FormatsTest {
                 new FromClient.Attach("session", true, -3, false, 4, 5, true),
                 new FromClient.Request(
                         5, acts, new FromClient.Once("key", PROMISE, new Fingerprint(-5, 6, true)), TRACE),
-                new FromClient.Acknowledge(6), new FromClient.AskDependents(TICKET),
+                new FromClient.Acknowledge(6),
+                new FromClient.AskDependents(TICKET),
                 new FromClient.Leave());
 
         assertComesBack(messages, FromClient::encode, FromClient::decode);
@@ -199,7 +200,8 @@ class FormatsTest {
                 new ToClient.Attached(1),
                 new ToClient.Saved(2),
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
-                new ToClient.Displaced(), new ToClient.Dependents(TICKET, List.of(PROMISE)),
+                new ToClient.Displaced(),
+                new ToClient.Dependents(TICKET, List.of(PROMISE)),
                 new ToClient.Allowed(7)));
         Stream.of(
                         new Event.Lease(3, 4),

@@ -18,7 +18,8 @@ public final class Orders {
     }
 
     public void addAll(Orders others) {
-        others.starts.forEach((value, offsets) -> starts.computeIfAbsent(value, _ -> new BitSet()).or(offsets));
+        others.starts.forEach((value, offsets) ->
+                starts.computeIfAbsent(value, _ -> new BitSet()).or(offsets));
     }
 
     BitSet in(byte[] value) {

@@ -1,10 +1,10 @@
 package dev.vatline.values;
 
-import java.util.BitSet;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,19 +1,19 @@
 package dev.vatline.values;
 
-import org.jspecify.annotations.Nullable;
-import java.math.BigDecimal;
-import java.util.BitSet;
 import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash of what a value means, for a {@link Fingerprint}. The order of fields, of a map's entries and of a set's items
@@ -127,7 +127,10 @@ public final class ValueHash {
                         in.fitsLong()
                                 ? in.longValue()
                                 : Fingerprint.hash(in.bigInteger().toByteArray()));
-            case FRACTION -> mix(way.tellsDecimals && in.number() instanceof BigDecimal ? 10 : 4, Fingerprint.hash(in.number().toString().getBytes(UTF_8)));
+            case FRACTION ->
+                mix(
+                        way.tellsDecimals && in.number() instanceof BigDecimal ? 10 : 4,
+                        Fingerprint.hash(in.number().toString().getBytes(UTF_8)));
             case TEXT -> mix(5, Fingerprint.hash(in.bytes()));
             case BYTES -> mix(6, Fingerprint.hash(in.bytes()));
             case REFERENCE -> {

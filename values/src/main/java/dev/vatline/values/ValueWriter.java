@@ -1,6 +1,5 @@
 package dev.vatline.values;
 
-import java.util.BitSet;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
@@ -15,6 +14,7 @@ import java.time.ZoneId;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Currency;

@@ -1,6 +1,5 @@
 package dev.vatline.cli.web;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plain HTTP calls, and what the web port does with requests that are wrong, large or slow. */
 @Timeout(120)
@@ -285,9 +285,11 @@ class WebPortIT {
     @ExpectedToFail(value = "a true retry can have the very same text", withExceptions = AssertionError.class)
     void aRequestThatMeansAnotherOrderDoesNotGetTheFirstResult() {
         String call = "{\"vat\": \"play-0\", \"method\": \"echo\", \"arguments\": [{%s}]}";
-        String first = post(node(0), "meant", call.formatted("\"a\": 1, \"b\": 2")).join();
+        String first =
+                post(node(0), "meant", call.formatted("\"a\": 1, \"b\": 2")).join();
 
-        assertThat(post(node(0), "meant", call.formatted("\"b\": 2, \"a\": 1")).join()).isNotEqualTo(first);
+        assertThat(post(node(0), "meant", call.formatted("\"b\": 2, \"a\": 1")).join())
+                .isNotEqualTo(first);
     }
 
     @Test

@@ -1,7 +1,5 @@
 package dev.vatline.gateway.capnweb;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
 import dev.vatline.api.Failure;
 import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
@@ -16,6 +14,7 @@ import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +25,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +124,8 @@ final class Dispatcher {
      *
      * @param refusal hears why the action did not run, or what it threw
      */
-    void submit(Slot.@Nullable Path target, Expression arguments, Slot result, Consumer<Failure> refusal, Action action) {
+    void submit(
+            Slot.@Nullable Path target, Expression arguments, Slot result, Consumer<Failure> refusal, Action action) {
         Step step = new Step(target, arguments, refusal, action);
         step.result = result;
         submit(step);
@@ -243,7 +244,8 @@ final class Dispatcher {
     /** Refuses each call that holds back an answer that it needs. Returns whether any answer waits. */
     private boolean breakRings() {
         List<Step> steps = List.copyOf(waiting);
-        List<Step> answers = steps.stream().filter(step -> step.answers != Names.NONE).toList();
+        List<Step> answers =
+                steps.stream().filter(step -> step.answers != Names.NONE).toList();
         Map<Long, Step> deciders = new HashMap<>();
         for (Step answer : answers) {
             if (answer.hasValues) {

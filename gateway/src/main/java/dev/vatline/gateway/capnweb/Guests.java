@@ -1,16 +1,12 @@
 package dev.vatline.gateway.capnweb;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import dev.vatline.values.NameHandle;
-import dev.vatline.base.Names;
 import dev.vatline.api.Failure;
+import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.platform.Loop;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.ValueException;
@@ -18,11 +14,15 @@ import dev.vatline.values.Values;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** JavaScript's own objects and promises, and the calls that vats make on them. */

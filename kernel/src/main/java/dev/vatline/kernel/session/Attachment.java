@@ -1,7 +1,5 @@
 package dev.vatline.kernel.session;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Mail;
@@ -10,6 +8,8 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection, and how much it has been told. It is not stored. */

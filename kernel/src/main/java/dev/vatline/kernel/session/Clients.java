@@ -235,7 +235,8 @@ public final class Clients {
 
     /** Starts a session again that was set aside, just as it first began. */
     private @Nullable Session takeUp(Attachment attachment, FromClient.Attach attach) {
-        Leases.Spare lent = sessions.partings.takeUp(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
+        Leases.Spare lent =
+                sessions.partings.takeUp(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
         if (lent == null) {
             return null;
         }

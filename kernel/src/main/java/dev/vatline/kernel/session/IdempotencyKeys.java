@@ -1,7 +1,7 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
@@ -70,7 +70,9 @@ public final class IdempotencyKeys {
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
         Value row = new SavedKey(
                         session.incarnation,
-                        store.version() >= Versions.SECOND ? once.fingerprint() : once.fingerprint().with(null),
+                        store.version() >= Versions.SECOND
+                                ? once.fingerprint()
+                                : once.fingerprint().with(null),
                         SessionRows.mentioning(once.result()),
                         SavedKey.WAITING)
                 .toRow();

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.session.Event;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lends clients serial numbers for their names. A busy client has two leases, each enough for the largest request. Most use

@@ -1,12 +1,11 @@
 package dev.vatline.kernel.session;
 
-import dev.vatline.kernel.frame.Reply;
-import java.util.stream.Stream;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.RestoredSessions;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls to a client's objects, from when they leave its inbox until it answers. Each new incarnation gets them again,
@@ -138,7 +138,9 @@ public final class OpenCalls {
     List<Long> dependents(long session, long id) {
         Row row = calls.peek(session, id);
         Reply reply = row == null ? Reply.NONE : row.call.reply();
-        return Stream.of(reply.place(), reply.watcher() == null ? Names.NONE : reply.watcher().ticket())
+        return Stream.of(
+                        reply.place(),
+                        reply.watcher() == null ? Names.NONE : reply.watcher().ticket())
                 .filter(name -> name != Names.NONE)
                 .toList();
     }

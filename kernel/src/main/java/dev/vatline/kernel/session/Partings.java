@@ -26,7 +26,12 @@ public final class Partings {
         }
 
         static Parting read(Decoder in) {
-            return new Parting(in.bytes(), in.number(), in.number(), in.text(), in.remaining() == 0 ? null : new Leases.Spare(in.number(), in.number(), in.number()));
+            return new Parting(
+                    in.bytes(),
+                    in.number(),
+                    in.number(),
+                    in.text(),
+                    in.remaining() == 0 ? null : new Leases.Spare(in.number(), in.number(), in.number()));
         }
     }
 
@@ -44,7 +49,9 @@ public final class Partings {
 
     /** It is kept for as long as the session would have waited for its client. */
     void remember(Session session, String reason) {
-        keep(new Parting(session.nameKey, session.incarnation, session.savedRequest, reason, null), session.lifetimeMillis(settings));
+        keep(
+                new Parting(session.nameKey, session.incarnation, session.savedRequest, reason, null),
+                session.lifetimeMillis(settings));
     }
 
     /** For a session that has nothing but its leases. */

@@ -88,7 +88,9 @@ public final class Reports {
             sharedBytes -= givenBytes;
             bulkBytes -= isBulk ? givenBytes : 0;
             preview(attachment, session, pressure, outputs);
-            waitMillis = attachment.eventsSent < session.events.tail() || !attachment.askedCalls.isEmpty() ? RETRY_MILLIS : waitMillis;
+            waitMillis = attachment.eventsSent < session.events.tail() || !attachment.askedCalls.isEmpty()
+                    ? RETRY_MILLIS
+                    : waitMillis;
             if (waitMillis > 0) {
                 (givenBytes > 0 ? served : waiting).add(id);
                 retryMillis = Math.min(retryMillis, store.timeMillis() + waitMillis);

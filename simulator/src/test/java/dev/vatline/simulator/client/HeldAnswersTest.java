@@ -122,6 +122,20 @@ class HeldAnswersTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "the client cannot see what decides a vat's promise", withExceptions = AssertionError.class)
+    void itEndsThoughItsOwnRequestNeedsIt() {
+        Promise<Long> code = theirBank.pending();
+        Promise<Long> answer = call(Kind.WORKER, number -> {
+            var _ = process.once("key", () -> theirBank.echo(code));
+            return Promise.of(number);
+        });
+        var _ = operator.future(answer).thenApply(bank::decide);
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(answer.isSettled()).isTrue();
+    }
+
+    @Test
     void itPassesThatOfAnotherCall() {
         Promise<Long> first = call(Kind.PUBLISHED, number -> {
             if (number == 7) {

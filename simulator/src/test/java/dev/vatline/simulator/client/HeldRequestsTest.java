@@ -1,8 +1,5 @@
 package dev.vatline.simulator.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.ArrayList;
-import java.util.List;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +10,10 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -86,7 +86,8 @@ class HeldRequestsTest extends ClientTestBase {
     void itOutlastsADecisionThatWaitsBehindAnotherRequest() {
         Deferred<Desk> payee = client.newPromise();
         var _ = noteAtBoth(cy);
-        Promise<Integer> held = client.once("other", () -> payee.promise().as(Desk.class).note(2));
+        Promise<Integer> held =
+                client.once("other", () -> payee.promise().as(Desk.class).note(2));
         payee.resolver().resolve(cy);
         resolve();
 

@@ -1,14 +1,5 @@
 package dev.vatline.simulator.client;
 
-import java.math.BigDecimal;
-import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,8 +14,14 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.values.References;
+import java.math.BigDecimal;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +29,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -229,7 +229,8 @@ class OnceAcrossProcessesTest extends ClientTestBase {
             var map = new HashMap<>(linked(names, name -> name));
             assertThat(map.keySet()).containsExactlyElementsOf(names);
 
-            assertThat(keep("key", () -> new TreeMap<>(Map.of("map", map, "set", new HashSet<>(names))))).isOne();
+            assertThat(keep("key", () -> new TreeMap<>(Map.of("map", map, "set", new HashSet<>(names)))))
+                    .isOne();
         }
     }
 
@@ -265,7 +266,8 @@ class OnceAcrossProcessesTest extends ClientTestBase {
     private int keep(String key, Supplier<Object> anything) {
         client = process.restart();
         Object value = anything.get();
-        return client.await(client.once(key, () -> client.lookup("till", Till.class).keep(value)));
+        return client.await(
+                client.once(key, () -> client.lookup("till", Till.class).keep(value)));
     }
 
     private int file(Filing filing) {

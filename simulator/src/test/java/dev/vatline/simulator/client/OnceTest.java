@@ -1,9 +1,5 @@
 package dev.vatline.simulator.client;
 
-import java.util.Iterator;
-import java.util.Collection;
-import java.util.AbstractMap;
-import java.util.AbstractSet;
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,8 +13,12 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -391,8 +391,8 @@ class OnceTest extends ClientTestBase {
         shuffled(random, List.of("a", "bb", "ccc")).forEach(name -> fees.put(name, (long) name.length()));
         Map<Desk, Long> amounts = new LinkedHashMap<>();
         shuffled(random, List.of(0, 1, 2)).forEach(index -> amounts.put(find(names[index]), index / 2L));
-        var batch =
-                new Batch(byChance(fees.keySet()), byChance(fees), byChance(amounts), List.of(find(names[3]), find(names[4])));
+        var batch = new Batch(
+                byChance(fees.keySet()), byChance(fees), byChance(amounts), List.of(find(names[3]), find(names[4])));
         return client.once("key", () -> client.lookup("house", Clearing.class).clear(batch));
     }
 

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The newest process wins a named session, whichever reaches the cluster last. */
 class TakeOverTest extends ClientTestBase {
@@ -136,7 +135,8 @@ class TakeOverTest extends ClientTestBase {
         var cut = cutOff(process);
         var noted = client.lookup("desk", Desk.class).note(1);
         world.run(Duration.ofMinutes(1));
-        Client neighbour = world.clientProcess("neighbour", "east", options -> options.onKernel(kernel)).client();
+        Client neighbour = world.clientProcess("neighbour", "east", options -> options.onKernel(kernel))
+                .client();
         Desk kept = neighbour.lookup("desk", Desk.class);
         neighbour.await(kept.note(2));
         world.leaderOf(kernel).crash();

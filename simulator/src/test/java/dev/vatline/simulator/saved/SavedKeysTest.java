@@ -1,8 +1,5 @@
 package dev.vatline.simulator.saved;
 
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.base.Versions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,7 +10,10 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Failure.Certainty;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

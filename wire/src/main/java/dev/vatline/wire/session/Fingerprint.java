@@ -1,12 +1,12 @@
 package dev.vatline.wire.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an idempotent request asks for, in a form that two processes agree on. Fingerprints are saved, so none of this
@@ -19,7 +19,8 @@ import java.util.Arrays;
  * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
  * @param details null before version 5
  */
-public record Fingerprint(long hash, long own, boolean isExact, @Nullable Details details) {
+public record Fingerprint(
+        long hash, long own, boolean isExact, @Nullable Details details) {
     /**
      * Further sums over the same request.
      *
@@ -75,7 +76,9 @@ public record Fingerprint(long hash, long own, boolean isExact, @Nullable Detail
     public Match compare(Fingerprint later, boolean isOfSameProcess) {
         if (details != null
                 && later.details != null
-                && (hash == later.hash ? details.contradicts(later.details) : details.mayDifferOnlyInNewObjects(later.details))) {
+                && (hash == later.hash
+                        ? details.contradicts(later.details)
+                        : details.mayDifferOnlyInNewObjects(later.details))) {
             return Match.UNSURE;
         }
         boolean areAlike = own == later.own;
@@ -128,7 +131,10 @@ public record Fingerprint(long hash, long own, boolean isExact, @Nullable Detail
     public void write(Encoder out) {
         out.number(hash).number(own).tag((isExact ? IS_EXACT : 0) | (details == null ? 0 : HAS_DETAILS));
         if (details != null) {
-            out.number(details.values).flag(details.hasGivenObjects).number(details.order).number(details.formerHash);
+            out.number(details.values)
+                    .flag(details.hasGivenObjects)
+                    .number(details.order)
+                    .number(details.formerHash);
         }
     }
 
@@ -139,7 +145,10 @@ public record Fingerprint(long hash, long own, boolean isExact, @Nullable Detail
         if (tag > (IS_EXACT | HAS_DETAILS)) {
             throw Decoder.unknown("fingerprint", tag);
         }
-        return new Fingerprint(hash, own, (tag & IS_EXACT) != 0,
+        return new Fingerprint(
+                hash,
+                own,
+                (tag & IS_EXACT) != 0,
                 (tag & HAS_DETAILS) == 0 ? null : new Details(in.number(), in.flag(), in.number(), in.number()));
     }
 
