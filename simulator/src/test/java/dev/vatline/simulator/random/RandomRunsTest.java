@@ -12,6 +12,7 @@ import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random programs on whole clusters, under every fault. */
 class RandomRunsTest {
@@ -82,6 +83,16 @@ class RandomRunsTest {
     @Test
     void noCallBetweenVatsWaitsForTheTimeToBeConfirmed() {
         assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ten seconds after the nodes start, a step is a round trip late",
+            withExceptions = AssertionError.class)
+    void norDoesAStepThatComesMuchLater() {
+        assertThat(RandomRun.of(Setting.of(1310, OptionalInt.empty()).withPace(50, 100))
+                        .symptom())
+                .doesNotStartWith("PUNCTUALITY");
     }
 
     @Test
