@@ -11,7 +11,7 @@ An override commits nowhere, since it is given when a group cannot commit.
 | One log with the keepers, written before each change | A deployment would need the keepers, and so would the override that revives them. A crash would leave an entry whose change is in doubt. |
 | Each group saves the entry in the commit that makes the change | Chosen. Neither can exist without the other. The reader merges the groups by time. |
 
-These were compared on paper. The price is that reading asks every kernel, and that an abandoned kernel takes its entries with it. Entries of different groups are in the order of their clocks.
+These were compared on paper. The price is that reading asks every kernel. Entries of different groups are in the order of their clocks.
 
 - A host saves `started` in the turn that passes a request on, and a step adds the outcome before the caller hears it. So a refused upgrade is listed too.
 - An override's entry is written to a file first, and sent to the keepers until they have it. Its key comes from its content, so sending it again is harmless.
@@ -19,6 +19,26 @@ These were compared on paper. The price is that reading asks every kernel, and t
 - A repeated request that changes nothing adds no entry. A deployment of the same jar again does.
 
 Requests that lack the right are not listed, and nor is the creation of vats, which applications do by the thousand.
+
+## Second copies
+
+An entry used to be lost with its group, though its change lived on: a deployment that had passed through an abandoned kernel, or a token after the loss of the map's disks.
+
+| Option | Why not, or why |
+|---|---|
+| Commit in two groups before the change | Every deployment would need the map, and every revocation some kernel. |
+| The map's leader polls the kernels | Packets to every kernel, for ever, for entries that are rare. |
+| Every node files the entries that it sees in charters | It misses overrides, and needs a bound on size of its own. |
+| **Each leader looks at its own rows every five seconds, and sends what is new** | Chosen. An idle cluster sends nothing. |
+
+These were compared on paper. The keepers save how far they have each host's entries, so a new leader repeats one batch. An entry that is copied as `started` is copied again when it ends.
+Copies are in rows of their own, so an earlier release's command lists none twice. All kernels' copies share one bound at the keepers.
+The keepers' entries go to one kernel, if possible one with most of its replicas off their nodes. Readers merge those in, and nothing is written back.
+
+A backup's manifest has the keepers' entries, and their copies of abandoned kernels'. A manifest of version 4 has none, since the last release must restore it to the same rows.
+
+**What cannot be kept.** A region is cut off, an operator there dismisses a failure, and the region is destroyed. In a second history nobody dismisses anything. The survivors get the same packets in both.
+Only refusing operators in a region that is cut off would prevent that. The entry of the `abandon` shows where the log may have such a gap.
 
 ## Trimming
 

@@ -165,6 +165,9 @@ public interface Kernel {
     /** Adds to the audit log. It commits with the change that has just been made. */
     void audit(String who, String action, String subject, String detail);
 
+    /** Keeps a copy of one of the map's entries of the audit log, given as its fields. */
+    void auditCopy(List<Object> entry);
+
     /** Reads one page of the rows as they were last sealed. It changes nothing, and its work is bounded. */
     Page examine(Query query);
 

@@ -378,7 +378,12 @@ final class Machine implements Kernel {
 
     @Override
     public void audit(String who, String action, String subject, String detail) {
-        hosting.audit(List.of(who, action, subject, detail));
+        hosting.audit(List.of(who, action, subject, detail), false);
+    }
+
+    @Override
+    public void auditCopy(List<Object> entry) {
+        hosting.audit(entry, true);
     }
 
     @Override

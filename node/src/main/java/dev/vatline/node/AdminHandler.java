@@ -64,6 +64,12 @@ record AdminHandler(
             case AdminRequest.KeepEntry(AuditEntry entry) ->
                 withKeeper(reply, keeper -> keeper.keep(entry, () -> reply.accept(new AdminReply.Done())));
             case AdminRequest.ReadEntries from -> withKeeper(reply, keeper -> keeper.readEntries(from, reply));
+            case AdminRequest.KeepCopies batch ->
+                withKeeper(reply, keeper -> keeper.copies().keep(batch, reply));
+            case AdminRequest.ReadCopies from ->
+                withKeeper(reply, keeper -> keeper.copies().read(from, reply));
+            case AdminRequest.KeepMapEntries(int kernel, List<AuditEntry> entries) ->
+                change(kernel, leader -> keepCopies(leader, entries), "", reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.Deny deny -> denials.add(deny.denial(), reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
@@ -104,6 +110,12 @@ record AdminHandler(
                 overrideGate(group, present, who, reply);
             case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, who, reply);
         }
+    }
+
+    private static boolean keepCopies(Kernel kernel, List<AuditEntry> entries) {
+        entries.forEach(it -> kernel.auditCopy(
+                List.of(it.timeMillis(), it.who(), it.action(), it.subject(), it.detail(), it.outcome())));
+        return true;
     }
 
     private void spans(AdminRequest request, Function<Tracer, List<TraceSpan>> find, Consumer<AdminReply> reply) {

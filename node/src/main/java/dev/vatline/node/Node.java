@@ -14,6 +14,8 @@ import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.audit.AuditCopier;
+import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -84,6 +86,7 @@ public final class Node implements Acceptor {
     private final TokenCheck tokens;
     private final AdminRouter adminRouter;
     private final OverrideEntries overrides;
+    private final AuditCopier auditCopier;
     private final AdminHandler adminHandler;
     private final ClientAcceptor clients;
     private final ClusterTime time;
@@ -126,6 +129,12 @@ public final class Node implements Acceptor {
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
+        auditCopier = new AuditCopier(
+                firstLoop,
+                self,
+                adminRouter,
+                action -> shards.tell(shard -> shard.replicas.drivers().forEach(action)),
+                this::keeperCopies);
         var denials = new Denials(firstLoop, machine.storage(), self, () -> shards.tell(NodeLoop::charterChanged));
         adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
@@ -158,6 +167,7 @@ public final class Node implements Acceptor {
         node.firstLoop.execute(() -> {
             node.clocks.start();
             node.overrides.start();
+            node.auditCopier.start();
         });
         node.control.start();
         node.load.start();
@@ -309,12 +319,18 @@ public final class Node implements Acceptor {
         control.stop();
         load.stop();
         firstLoop.execute(clocks::stop);
+        firstLoop.execute(auditCopier::stop);
         handOver(() -> shards.<Boolean>ask((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
     }
 
     /** Tells {@code otherwise} why, now or later, if the map has this node in another region. */
     void requireRegion(String region, Consumer<String> otherwise) {
         self.requireRegion(region, otherwise);
+    }
+
+    private @Nullable KeeperCopies keeperCopies() {
+        MapLeader leader = shards.first().replicas.mapLeader();
+        return leader == null ? null : leader.copies();
     }
 
     private void timeBecameKnown() {

@@ -179,8 +179,8 @@ public final class Hosting {
         protocol.connections.observer = observer;
     }
 
-    public void audit(List<String> entry) {
-        Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry);
+    public void audit(List<Object> entry, boolean isCopy) {
+        Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry, isCopy);
         if (request != null) {
             vats.tellHost(request);
         }

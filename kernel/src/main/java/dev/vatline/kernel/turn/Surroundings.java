@@ -58,7 +58,7 @@ public interface Surroundings {
     }
 
     /** The message that has a host add to the audit log, or null if there is none. */
-    default @Nullable Value requestToAudit(Delivery host, List<String> entry) {
+    default @Nullable Value requestToAudit(Delivery host, List<Object> entry, boolean isCopy) {
         return null;
     }
 

@@ -122,8 +122,8 @@ public final class Turns {
         return surroundings.requestToMove(outsideTurn(vat), kernel);
     }
 
-    public @Nullable Value requestToAudit(Vat systemVat, List<String> entry) {
-        return surroundings.requestToAudit(outsideTurn(systemVat), entry);
+    public @Nullable Value requestToAudit(Vat systemVat, List<Object> entry, boolean isCopy) {
+        return surroundings.requestToAudit(outsideTurn(systemVat), entry, isCopy);
     }
 
     /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */

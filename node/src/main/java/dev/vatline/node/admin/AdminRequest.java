@@ -141,6 +141,18 @@ public sealed interface AdminRequest {
     /** Is answered at once, by the node that gets it. */
     record Echo() implements AdminRequest {}
 
+    /**
+     * Has the keepers store copies of a host's entries. If they had all from before {@code fromMillis}, they then have all from
+     * before {@code untilMillis}. Gets {@link AdminReply.Entries}, with only the time to go on from. Only a node can send this.
+     */
+    record KeepCopies(int host, long fromMillis, long untilMillis, List<AuditEntry> entries) implements AdminRequest {}
+
+    /** As {@link ReadEntries}, for the keepers' copies of abandoned kernels' entries. A page before the last may be empty. */
+    record ReadCopies(long fromMillis, long fromNumber) implements AdminRequest {}
+
+    /** Has a kernel store copies of the keepers' entries. It is safe to repeat. Only a node can send this. */
+    record KeepMapEntries(int kernel, List<AuditEntry> entries) implements AdminRequest {}
+
     default byte[] encode() {
         return Records.write(AdminRequest.class, this, new Encoder()).finish();
     }

@@ -99,9 +99,14 @@ public final class AdminRouter {
                         answers -> reply.accept(AdminReply.Denied.merge(answers)));
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, who, reply);
-            case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _, AdminRequest.PermitFounding _ ->
-                reply.accept(new AdminReply.Refused("only a node can propose"));
-            case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _ -> askGroup(request, Charter.KEEPERS, reply);
+            case AdminRequest.Propose _,
+                    Signed _,
+                    AdminRequest.KeepEntry _,
+                    AdminRequest.KeepCopies _,
+                    AdminRequest.KeepMapEntries _,
+                    AdminRequest.PermitFounding _ -> reply.accept(new AdminReply.Refused("only a node can propose"));
+            case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _, AdminRequest.ReadCopies _ ->
+                askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
                 ask(request, everyone(), answers -> reply.accept(AdminReply.Spans.merge(request, answers)));
             case AdminRequest.ReadLogs(LogFilter filter) -> {
@@ -251,7 +256,8 @@ public final class AdminRouter {
         ask(request, List.of(node), answers -> reply.accept(answers.isEmpty() ? silence : answers.getFirst()));
     }
 
-    private void askGroup(AdminRequest request, int group, Consumer<AdminReply> reply) {
+    /** Puts a request of this node's own to the leader of a group. */
+    public void askGroup(AdminRequest request, int group, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
         if (seat == null) {
             reply.accept(new AdminReply.Refused("there is no kernel " + group));

@@ -14,6 +14,7 @@ public final class RequiredRoles {
                     AdminRequest.Scan _,
                     AdminRequest.ReadCharter _,
                     AdminRequest.ReadEntries _,
+                    AdminRequest.ReadCopies _,
                     AdminRequest.ListTokens _,
                     AdminRequest.ListTraces _,
                     AdminRequest.ReadTrace _,

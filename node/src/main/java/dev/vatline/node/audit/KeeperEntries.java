@@ -18,20 +18,29 @@ import dev.vatline.values.directory.AuditRetention.Share;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
-public record KeeperEntries(Rows rows) implements AuditRetention.Store {
+public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements AuditRetention.Store {
     private static final byte SPACE = 2;
     private static final byte SHARES_SPACE = 5;
     private static final int PAGE_ENTRIES = 200;
 
+    public KeeperEntries(Rows rows) {
+        this(rows, SPACE, SHARES_SPACE);
+    }
+
     /** Adding an entry again changes only its outcome. */
     public void add(AuditEntry entry) {
-        int number = List.of(entry.who(), entry.action(), entry.subject(), entry.detail())
-                .hashCode();
-        new AuditRetention(this).add(new AuditRetention.Key(entry.timeMillis(), Integer.toUnsignedLong(number)), entry);
+        var key = new AuditRetention.Key(entry.timeMillis(), entry.number());
+        new AuditRetention(this).add(key, entry);
+        CopyMarks marks = new CopyMarks(rows);
+        CopyMarks.Sent sent = marks.sent();
+        if (sent != null && key.isBefore(sent.next())) {
+            marks.setSent(new CopyMarks.Sent(sent.kernel(), key));
+        }
     }
 
     @Override
@@ -71,10 +80,16 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
     }
 
     public AdminReply.Entries read(AdminRequest.ReadEntries from) {
-        List<Line> page = scan(new AuditRetention.Key(from.fromMillis(), from.fromNumber()), PAGE_ENTRIES);
+        return read(new AuditRetention.Key(from.fromMillis(), from.fromNumber()), _ -> true);
+    }
+
+    /** Past the last entry, the next time is zero. */
+    AdminReply.Entries read(AuditRetention.Key from, Predicate<Line> isWanted) {
+        List<Line> page = AuditCopier.batchOf(scan(from, PAGE_ENTRIES));
         AuditRetention.Key last =
                 page.isEmpty() ? new AuditRetention.Key(0, 0) : page.getLast().key();
-        return new AdminReply.Entries(page.stream().map(Line::entry).toList(), last.timeMillis(), last.id() + 1);
+        return new AdminReply.Entries(
+                page.stream().filter(isWanted).map(Line::entry).toList(), last.timeMillis(), last.id() + 1);
     }
 
     static byte[] encode(List<AuditEntry> entries) {
@@ -137,8 +152,8 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         }
     }
 
-    private static byte[] shareKey(String name) {
-        return new Encoder().tag(SHARES_SPACE).text(name).finish();
+    private byte[] shareKey(String name) {
+        return new Encoder().tag(sharesSpace).text(name).finish();
     }
 
     private static AuditRetention.Key keyOf(byte[] bytes) {
@@ -146,9 +161,9 @@ public record KeeperEntries(Rows rows) implements AuditRetention.Store {
         return new AuditRetention.Key(key.getLong(1), key.getLong(1 + Long.BYTES));
     }
 
-    private static byte[] bytesOf(AuditRetention.Key key) {
+    private byte[] bytesOf(AuditRetention.Key key) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES)
-                .put(SPACE)
+                .put(space)
                 .putLong(key.timeMillis())
                 .putLong(key.id())
                 .array();

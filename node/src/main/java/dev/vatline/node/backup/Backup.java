@@ -1,17 +1,22 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Probe.Waiter;
+import dev.vatline.values.directory.AuditEntry;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
@@ -23,6 +28,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
 
     private final long id;
     private final Charter charter;
+    private final Supplier<List<AuditEntry>> auditLog;
     private final BackupFolder folder;
     private final Instant now;
     private final Progress progress;
@@ -30,9 +36,16 @@ public final class Backup implements Snapshot.Reader<Manifest> {
     private final Map<Integer, KernelFile> done = new HashMap<>();
     private long bytes;
 
-    Backup(long id, Charter charter, BackupFolder folder, Instant now, Progress progress) {
+    Backup(
+            long id,
+            Charter charter,
+            Supplier<List<AuditEntry>> auditLog,
+            BackupFolder folder,
+            Instant now,
+            Progress progress) {
         this.id = id;
         this.charter = charter;
+        this.auditLog = auditLog;
         this.folder = folder;
         this.now = now;
         this.progress = progress;
@@ -52,7 +65,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
             if (!charter.map().unrepaired().isEmpty()) {
                 throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
             }
-            return new Backup(id, charter, folder, now, progress);
+            return new Backup(id, charter, () -> readAuditLog(admin, waiter, charter), folder, now, progress);
         };
         try {
             return Snapshot.take(admin, waiter, random, Step.PREPARE_HOLDING, writers, folder::discard);
@@ -78,9 +91,19 @@ public final class Backup implements Snapshot.Reader<Manifest> {
         List<KernelFile> files = charter.map().kernels().stream()
                 .map(seat -> done.getOrDefault(seat.kernel(), KernelFile.NONE))
                 .toList();
-        Manifest manifest = new Manifest(id, now, charter, files);
+        Manifest manifest = new Manifest(id, now, charter, files, charter.clusterVersion(), auditLog.get());
         folder.complete(manifest);
         return manifest;
+    }
+
+    private static List<AuditEntry> readAuditLog(AdminClient admin, Waiter waiter, Charter charter) {
+        List<AuditEntry> entries = new ArrayList<>();
+        boolean hasCopies = AuditLog.hasCopies(charter.map(), charter.clusterVersion());
+        if (charter.clusterVersion() >= Versions.SECOND
+                && !AuditLog.readKeepers(request -> waiter.await(admin.ask(request)), hasCopies, 0, entries)) {
+            throw new BackupException("the map did not give its part of the audit log; see `vatline status`");
+        }
+        return entries;
     }
 
     private KernelFile.Writer writer(int kernel) {

@@ -5,9 +5,11 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.AuditEntries;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.migration.Migrations;
+import dev.vatline.values.directory.AuditEntry;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -21,14 +23,16 @@ import java.util.List;
  * @param started all that had committed by then is in the backup
  * @param kernels by number
  * @param rowFormat the cluster's version, so any release that could serve the cluster can restore it
+ * @param auditLog the keepers' part of it, from cluster version 5 on. It is here since every keeper must be restored with the same rows.
  */
-public record Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels, int rowFormat) {
+public record Manifest(
+        long id, Instant started, Charter charter, List<KernelFile> kernels, int rowFormat, List<AuditEntry> auditLog) {
     private static final byte[] MAGIC = "vatline backup\n".getBytes(StandardCharsets.US_ASCII);
     private static final int FORMAT = 1;
     private static final int DIGEST_BYTES = 32;
 
     public Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels) {
-        this(id, started, charter, kernels, charter.clusterVersion());
+        this(id, started, charter, kernels, charter.clusterVersion(), List.of());
     }
 
     boolean needsMigration() {
@@ -50,7 +54,11 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
     byte[] encode() {
         Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(rowFormat);
         out.number(id).number(started.toEpochMilli()).bytes(charter.encode());
-        byte[] body = out.list(kernels, KernelFile::write).finish();
+        out.list(kernels, KernelFile::write);
+        if (rowFormat >= Versions.SECOND) {
+            out.list(auditLog, AuditEntries::write);
+        }
+        byte[] body = out.finish();
         return ByteBuffer.allocate(body.length + DIGEST_BYTES)
                 .put(body)
                 .put(Tokens.sha256(body))
@@ -77,7 +85,8 @@ public record Manifest(long id, Instant started, Charter charter, List<KernelFil
                         Instant.ofEpochMilli(in.number()),
                         Migrations.readCharter(in.bytes()),
                         in.list(KernelFile::read),
-                        (int) rowFormat);
+                        (int) rowFormat,
+                        rowFormat >= Versions.SECOND ? in.list(AuditEntries::read) : List.of());
             });
         } catch (MalformedException e) {
             throw new BackupException(file + " cannot be understood: " + e.getMessage());

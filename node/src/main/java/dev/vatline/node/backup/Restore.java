@@ -11,6 +11,7 @@ import dev.vatline.kernel.vat.Vat;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.OfflineRows;
+import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.migration.CannotMigrateException;
@@ -29,7 +30,7 @@ import java.util.function.LongConsumer;
 
 /** Reads a backup, and fills the empty storage of a new cluster's nodes from it. It blocks. */
 public record Restore(Path folder, Manifest manifest) {
-    private static final long MAX_MANIFEST_BYTES = 64 << 20;
+    private static final long MAX_MANIFEST_BYTES = 1 << 30;
     private static final String UNFINISHED_FILE = "restoring";
 
     /** Reads only the manifest. */
@@ -124,6 +125,11 @@ public record Restore(Path folder, Manifest manifest) {
                 .anyMatch(keeper -> founding.map().node(keeper).name().equals(node))) {
             try (Seed seed = new Seed(storage, Charter.KEEPERS)) {
                 seed.add(MapLeader.restoredRow(founding, manifest.charter()));
+                try (OfflineRows log = new OfflineRows(null)) {
+                    manifest.auditLog().forEach(new KeeperEntries(log)::add);
+                    log.scan(new byte[0], new byte[] {Byte.MAX_VALUE}, Integer.MAX_VALUE, false)
+                            .forEach(seed::add);
+                }
                 seed.finish(keepers, salt);
             }
         }

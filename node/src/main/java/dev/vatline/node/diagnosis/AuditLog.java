@@ -2,21 +2,29 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.values.Shapes;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.wire.Value;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 
 /**
  * The changes that operators have made, oldest first, out of every kernel and the keepers.
@@ -30,14 +38,21 @@ public record AuditLog(List<Line> entries, List<String> silent) {
     public static AuditLog read(Probe probe, Instant since) {
         long fromMillis = Math.max(0, since.toEpochMilli());
         List<AuditEntry> entries = new ArrayList<>();
-        boolean hasKeepers = readKeepers(probe, fromMillis, entries);
-        byte[] first = TableKeys.ofNumber(fromMillis);
-        byte[] last = TableKeys.ofNumber(Long.MAX_VALUE);
-        IntFunction<Query> table =
-                kernel -> Query.of(TableKeys.range(Names.host(kernel), AuditEntry.TABLE, first, last))
-                        .withValues(Limits.VALUE_BYTES);
-        probe.forEach(Probe.inEach(probe.hosts(), table), Fact.Saved.class, (_, row) -> entries.add(entry(row)));
-
+        boolean hasKeepers = readKeepers(
+                request -> probe.ask(Charter.KEEPERS, request), probe.hasAuditCopies(), fromMillis, entries);
+        Set<AuditEntry> ofKeepers =
+                entries.stream().map(AuditLog::identity).collect(Collectors.toCollection(HashSet::new));
+        IntFunction<Query> tables = kernel -> query(
+                kernel,
+                List.of(AuditEntry.TABLE, AuditEntry.COPIES_TABLE),
+                new AuditRetention.Key(fromMillis, 0),
+                new AuditRetention.Key(Long.MAX_VALUE, 0));
+        probe.forEach(Probe.inEach(probe.hosts(), tables), Fact.Saved.class, (_, row) -> {
+            AuditEntry entry = entry(row);
+            if (TableKeys.table(row.key()).equals(AuditEntry.TABLE) || ofKeepers.add(identity(entry))) {
+                entries.add(entry);
+            }
+        });
         List<String> silent = new ArrayList<>(
                 probe.silentKernels().stream().map(Charter::show).toList());
         if (!hasKeepers) {
@@ -57,16 +72,68 @@ public record AuditLog(List<Line> entries, List<String> silent) {
                 silent);
     }
 
-    private static boolean readKeepers(Probe probe, long fromMillis, List<AuditEntry> entries) {
-        var next = new AdminRequest.ReadEntries(fromMillis, 0);
-        while (probe.ask(Charter.KEEPERS, next) instanceof AdminReply.Entries page) {
-            if (page.entries().isEmpty()) {
+    /**
+     * Adds the keepers' entries to a list, and returns whether those are all.
+     *
+     * @param withCopies whether to add those that they have of abandoned kernels
+     */
+    public static boolean readKeepers(
+            Function<AdminRequest, AdminReply> keepers, boolean withCopies, long fromMillis, List<AuditEntry> entries) {
+        return readPages(
+                        keepers.compose(key -> new AdminRequest.ReadEntries(key.timeMillis(), key.id())),
+                        fromMillis,
+                        entries)
+                && (!withCopies
+                        || readPages(
+                                keepers.compose(key -> new AdminRequest.ReadCopies(key.timeMillis(), key.id())),
+                                fromMillis,
+                                entries));
+    }
+
+    /** Whether the keepers may have entries of abandoned kernels. */
+    public static boolean hasCopies(ClusterMap map, int clusterVersion) {
+        return clusterVersion >= Versions.SECOND && !map.heirs().isEmpty();
+    }
+
+    /** For the entries in some of a host's tables, from one key to another, both included. */
+    public static Query query(int host, List<String> tables, AuditRetention.Key first, AuditRetention.Key last) {
+        return Query.of(tables.stream()
+                        .map(table -> TableKeys.range(Names.host(host), table, bytesOf(first), bytesOf(last)))
+                        .toList())
+                .withValues(Limits.VALUE_BYTES);
+    }
+
+    public static AuditRetention.Line lineOf(Fact.Saved row) {
+        ByteBuffer key = ByteBuffer.wrap(TableKeys.key(row.key()));
+        return new AuditRetention.Line(
+                new AuditRetention.Key(key.getLong() ^ Long.MIN_VALUE, key.getLong() ^ Long.MIN_VALUE), entry(row));
+    }
+
+    private static byte[] bytesOf(AuditRetention.Key key) {
+        return ByteBuffer.allocate(2 * Long.BYTES)
+                .put(TableKeys.ofNumber(key.timeMillis()))
+                .put(TableKeys.ofNumber(key.id()))
+                .array();
+    }
+
+    private static boolean readPages(
+            Function<AuditRetention.Key, AdminReply> pages, long fromMillis, List<AuditEntry> entries) {
+        AuditRetention.Key next = new AuditRetention.Key(fromMillis, 0);
+        while (pages.apply(next) instanceof AdminReply.Entries page) {
+            if (page.entries().isEmpty() && page.nextMillis() == 0) {
                 return true;
             }
             entries.addAll(page.entries());
-            next = new AdminRequest.ReadEntries(page.nextMillis(), page.nextNumber());
+            next = new AuditRetention.Key(page.nextMillis(), page.nextNumber());
         }
         return false;
+    }
+
+    /** What an entry and its copy have in common. Each side makes its own note of what it has dropped. */
+    private static AuditEntry identity(AuditEntry entry) {
+        return entry.action().equals(AuditRetention.DROPPED)
+                ? new AuditEntry(0, entry.who(), entry.action(), entry.subject(), "", "")
+                : entry.ending("");
     }
 
     private static AuditEntry entry(Fact.Saved row) {

@@ -171,6 +171,10 @@ public final class Probe {
         return reports.map().isAbandoned(serving(kernel));
     }
 
+    boolean hasAuditCopies() {
+        return AuditLog.hasCopies(reports.map(), reports.clusterVersion());
+    }
+
     boolean awaitsRepairs() {
         return !reports.map().unrepaired().isEmpty();
     }

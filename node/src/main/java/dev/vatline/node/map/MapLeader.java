@@ -6,6 +6,7 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.balance.Decision;
 import dev.vatline.node.balance.Measurements;
@@ -328,6 +329,10 @@ public final class MapLeader {
         refresh();
         AdminReply page = auditLog.read(from);
         leadership.confirm(() -> then.accept(page));
+    }
+
+    public KeeperCopies copies() {
+        return new KeeperCopies(leadership, self);
     }
 
     public void stop() {

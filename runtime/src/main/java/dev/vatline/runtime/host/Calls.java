@@ -31,6 +31,11 @@ interface Calls {
         void audit(String who, String action, String subject, String detail);
     }
 
+    interface OfAuditCopies {
+        /** From its own kernel, which has been given an entry of the keepers. It is safe to repeat. */
+        void auditCopy(long timeMillis, String who, String action, String subject, String detail, String outcome);
+    }
+
     /** At the name's shard. */
     interface OfShard {
         Remote find(String name, Reach reach);

@@ -9,6 +9,7 @@ import dev.vatline.values.directory.FrontDesk;
 interface Host
         extends FrontDesk,
                 Calls.OfReception,
+                Calls.OfAuditCopies,
                 Calls.OfShard,
                 Calls.OfServiceNames,
                 Calls.OfNeighbours,

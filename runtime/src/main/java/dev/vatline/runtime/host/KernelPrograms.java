@@ -169,8 +169,8 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
-    public Value requestToAudit(Delivery host, List<String> entry) {
-        return Values.message("audit", entry, new TurnScope(host));
+    public Value requestToAudit(Delivery host, List<Object> entry, boolean isCopy) {
+        return Values.message(isCopy ? "auditCopy" : "audit", entry, new TurnScope(host));
     }
 
     @Override

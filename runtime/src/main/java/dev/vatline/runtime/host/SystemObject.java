@@ -52,6 +52,8 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
     private Table<String, Set<Integer>> droppedVersions = table();
     private Table<String, AuditRetention.Share> auditShares = table();
     private Table<String, RecordHistory> recordHistories = table();
+    private Table<AuditRetention.Key, AuditEntry> auditCopies = table();
+    private Table<String, AuditRetention.Share> auditCopyShares = table();
 
     /** The runtime restores a host from nothing, and never constructs one. */
     private SystemObject() {}
@@ -116,6 +118,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 past,
                 registry,
                 versions,
-                answered);
+                answered,
+                new AuditCopies(new HostAuditLog(auditCopies, auditCopyShares)));
     }
 }

@@ -18,6 +18,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.values.directory.Move;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,28 +29,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The ways in which the audit log still loses an entry. */
+/** The ways in which the audit log could lose an entry. */
 class LostAuditEntriesTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
 
     private final World world = World.plan().start();
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void anEntryOutlivesTheKernelThatIsAbandonedWithIt() {
         forgetKeys(world.client("south"));
         world.run(A_WHILE);
-        world.nodesIn("south").forEach(SimulatedNode::destroy);
-        world.run(A_WHILE);
-        var tools = new SimulatedSalvage(world, "east");
-        tools.abandon("south").expect(AdminReply.Done.class);
-        tools.start().run(false);
+        abandonTheSouth();
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::detail).contains("forget keys");
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void theEntryOfATokenOutlivesARestore(@TempDir Path folder) {
         issue("teller");
 
@@ -59,7 +54,6 @@ class LostAuditEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itOutlivesAllOfTheMapsDisksAsTheTokenDoes() {
         IntStream.range(0, 40).forEach(number -> issue("teller-" + number));
         world.run(A_WHILE);
@@ -76,6 +70,43 @@ class LostAuditEntriesTest {
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("teller-0");
     }
 
+    @Test
+    void eachEntryIsListedOnceThroughNewLeadersAnAbandonmentAndARestore(@TempDir Path folder) {
+        Client client = world.clientProcess("script", "south", options -> options.onKernel(6))
+                .client();
+        issue("teller");
+        for (int round = 0; round < 2; round++) {
+            for (int number = 0; number < 250; number++) {
+                var _ = client.frontDesk().move(Move.to("vat " + round + " " + number, 0, Move.Authority.FORCED));
+            }
+            world.run(A_WHILE);
+            world.leaderOf(6).crash();
+            world.run(A_WHILE);
+            world.heal();
+            world.run(A_WHILE);
+        }
+        List<AuditLog.Line> before = entriesOf(world);
+        assertThat(before).hasSizeGreaterThan(500).doesNotHaveDuplicates();
+
+        abandonTheSouth();
+        world.run(A_WHILE);
+        List<AuditLog.Line> after = entriesOf(world);
+        World restored = World.plan().restoring(Backups.take(world, folder)).start();
+        restored.run(A_WHILE);
+
+        assertThat(after).containsAll(before).doesNotHaveDuplicates();
+        assertThat(entriesOf(restored)).containsAll(after).doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void oneThatHasYetToBeCopiedOutlivesItsKernel() {
+        forgetKeys(world.client("south"));
+        abandonTheSouth();
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::detail).contains("forget keys");
+    }
+
     /** A few large entries stand for about 100,000 small ones. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
@@ -87,6 +118,14 @@ class LostAuditEntriesTest {
         }
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0");
+    }
+
+    private void abandonTheSouth() {
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        world.run(A_WHILE);
+        var tools = new SimulatedSalvage(world, "east");
+        tools.abandon("south").expect(AdminReply.Done.class);
+        tools.start().run(false);
     }
 
     private static void forgetKeys(Client client) {

@@ -1,5 +1,7 @@
 package dev.vatline.values.directory;
 
+import java.util.List;
+
 /**
  * One change that an operator made to a cluster.
  *
@@ -14,6 +16,14 @@ public record AuditEntry(long timeMillis, String who, String action, String subj
 
     /** The table in which each host keeps its entries. A key starts with the time. */
     public static final String TABLE = "auditLog";
+
+    /** The table in which a host keeps copies of the keepers' entries. */
+    public static final String COPIES_TABLE = "auditCopies";
+
+    /** Tells it from others of the same time, whatever its outcome. It has 32 bits. */
+    public long number() {
+        return Integer.toUnsignedLong(List.of(who, action, subject, detail).hashCode());
+    }
 
     public AuditEntry ending(String how) {
         return new AuditEntry(timeMillis, who, action, subject, detail, how);

@@ -29,7 +29,7 @@ public record AuditRetention(Store store) {
             return new Key(timeMillis, id + 1);
         }
 
-        private boolean isBefore(Key other) {
+        public boolean isBefore(Key other) {
             return timeMillis == other.timeMillis ? id < other.id : timeMillis < other.timeMillis;
         }
     }
@@ -131,7 +131,7 @@ public record AuditRetention(Store store) {
         return entry.action() + ":" + entry.who();
     }
 
-    private static long sizeOf(AuditEntry entry) {
+    public static long sizeOf(AuditEntry entry) {
         String words = entry.who() + entry.action() + entry.subject() + entry.detail();
         return ENTRY_BYTES + (long) words.getBytes(StandardCharsets.UTF_8).length;
     }

@@ -1,0 +1,83 @@
+package dev.vatline.node.audit;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The map leader's side of an {@link AuditCopier}: it keeps the kernels' entries, and gives its own to one kernel. */
+public record KeeperCopies(Leadership leadership, Self self) {
+    private static final byte SPACE = 20;
+    private static final byte SHARES_SPACE = 21;
+
+    public void keep(AdminRequest.KeepCopies batch, Consumer<AdminReply> reply) {
+        for (AuditEntry entry : batch.entries()) {
+            long id = ((long) batch.host() << Integer.SIZE) | entry.number();
+            new AuditRetention(copies()).add(new AuditRetention.Key(entry.timeMillis(), id), entry);
+        }
+        CopyMarks marks = new CopyMarks(leadership.rows());
+        long before = marks.wholeBeforeMillis(batch.host());
+        long whole = before < batch.fromMillis() ? before : Math.max(before, batch.untilMillis());
+        marks.setWholeBefore(batch.host(), whole);
+        leadership.commit(() -> reply.accept(new AdminReply.Entries(List.of(), whole, 0)));
+    }
+
+    /** All kernels' copies count in the same shares, so a note of dropped ones may stand for any kernel's. */
+    public void read(AdminRequest.ReadCopies from, Consumer<AdminReply> reply) {
+        ClusterMap map = self.map();
+        AdminReply page = copies().read(
+                        new AuditRetention.Key(from.fromMillis(), from.fromNumber()),
+                        line -> line.entry().action().equals(AuditRetention.DROPPED)
+                                || map.isAbandoned(
+                                        map.successorOf((int) (line.key().id() >> Integer.SIZE))));
+        leadership.confirm(() -> reply.accept(page));
+    }
+
+    /** The keepers' next entries that no kernel has, or null. */
+    @Nullable
+    Unsent unsent() {
+        CopyMarks.Sent sent = new CopyMarks(leadership.rows()).sent();
+        int present = sent == null ? Charter.KEEPERS : sent.kernel();
+        List<Integer> keepers = self.charter().keepers().replicas();
+        Seat safest = self.map().liveKernels().stream()
+                .filter(seat -> !keepers.containsAll(seat.replicas()))
+                .min(Comparator.comparing((Seat seat) -> 2
+                                        * seat.replicas().stream()
+                                                .filter(keepers::contains)
+                                                .count()
+                                > seat.replicas().size())
+                        .thenComparing(seat -> seat.kernel() != present))
+                .orElse(null);
+        if (safest == null) {
+            return null;
+        }
+        AuditRetention.Key from =
+                sent != null && safest.kernel() == present ? sent.next() : new AuditRetention.Key(0, 0);
+        AdminReply.Entries page = new KeeperEntries(leadership.rows()).read(from, _ -> true);
+        return page.entries().isEmpty() ? null : new Unsent(safest.kernel(), page);
+    }
+
+    /** Does nothing if an entry has been added among these, or changed, while they were on their way. */
+    void markSent(Unsent batch, Runnable then) {
+        if (batch.equals(unsent())) {
+            var next = new AuditRetention.Key(batch.page.nextMillis(), batch.page.nextNumber());
+            new CopyMarks(leadership.rows()).setSent(new CopyMarks.Sent(batch.kernel, next));
+            leadership.commit(then);
+        }
+    }
+
+    private KeeperEntries copies() {
+        return new KeeperEntries(leadership.rows(), SPACE, SHARES_SPACE);
+    }
+
+    record Unsent(int kernel, AdminReply.Entries page) {}
+}
