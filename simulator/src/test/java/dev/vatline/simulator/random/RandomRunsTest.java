@@ -82,7 +82,7 @@ class RandomRunsTest {
     /** These programs outlast the doubt that the client's calls cast on the time. */
     @Test
     void noCallBetweenVatsWaitsForTheTimeToBeConfirmed() {
-        assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100));
+        assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(25, 100));
     }
 
     @Test
@@ -90,9 +90,11 @@ class RandomRunsTest {
             value = "ten seconds after the nodes start, a step is a round trip late",
             withExceptions = AssertionError.class)
     void norDoesAStepThatComesMuchLater() {
-        assertThat(RandomRun.of(Setting.of(1310, OptionalInt.empty()).withPace(50, 100))
-                        .symptom())
-                .doesNotStartWith("PUNCTUALITY");
+        assertThat(LongStream.rangeClosed(1, 200)
+                        .mapToObj(seed -> RandomRun.of(
+                                Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100)))
+                        .anyMatch(verdict -> verdict.symptom().startsWith("PUNCTUALITY: _ woke")))
+                .isFalse();
     }
 
     @Test
