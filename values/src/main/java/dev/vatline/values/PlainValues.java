@@ -17,7 +17,7 @@ public final class PlainValues {
     private PlainValues() {}
 
     /** Maps, lists, strings, numbers and booleans. A reference is a map from {@code $reference} to its name. A record
-     * or an object that is past its first form has that under {@code @form}. */
+     * or an object that is past its first form has that under {@code @form}. A program's map that could be mistaken for either is wrapped in one whose only key is {@code $data}. */
     public static @Nullable Object of(Value value) {
         return value.bytes().length == 0 ? null : ValueReader.read(value, PlainValues::item);
     }
@@ -93,7 +93,9 @@ public final class PlainValues {
                 for (String name = in.nextField(); name != null; name = in.nextField()) {
                     fields.put(name, item(in));
                 }
-                yield fields;
+                boolean looksReserved = (in.form() <= 1 && fields.containsKey("@form"))
+                        || (fields.size() == 1 && (fields.containsKey("$reference") || fields.containsKey("$data")));
+                yield looksReserved ? Map.of("$data", fields) : fields;
             }
             case NULL, SETTLED_NULL -> null;
             default -> in.value(Scalar.ANY);

@@ -34,10 +34,12 @@ final class SqliteExport implements CutReader.Listener {
             CREATE TABLE rows (vat TEXT, object TEXT, table_name TEXT, key, value TEXT);
             CREATE TABLE steps (vat TEXT, object TEXT, method TEXT, arguments TEXT, deadline TEXT);
             CREATE TABLE calls (vat TEXT, target TEXT, method TEXT, arguments TEXT, stage TEXT);
+            CREATE TABLE failures (vat TEXT, target TEXT, method TEXT, arguments TEXT, kind TEXT);
             """;
 
     private static final String FINISH = """
             UPDATE calls SET vat = (SELECT vat FROM objects WHERE id = target);
+            UPDATE failures SET vat = (SELECT vat FROM objects WHERE id = target);
             CREATE INDEX objects_by_vat ON objects (vat);
             CREATE INDEX rows_by_key ON rows (table_name, key);
             """;
@@ -106,7 +108,7 @@ final class SqliteExport implements CutReader.Listener {
                 shown,
                 json(PlainValues.of(value)));
         packed.inRow(object, TableKeys.table(rowKey), value)
-                .forEach(message -> insertCall(Names.show(object), message, "service"));
+                .forEach(message -> insertMessage("calls", Names.show(object), message, "service"));
     }
 
     @Override
@@ -126,26 +128,38 @@ final class SqliteExport implements CutReader.Listener {
                 deadline);
     }
 
-    /** Each later message of a chain waits for the result of the one before it, which has no name yet. */
     @Override
     public void call(CutReader.Stage stage, Call call) {
-        List<Value> chain = call.steps().toList().stream().map(Parcel::value).toList();
-        packed.inCall(call.target(), chain.getFirst())
-                .forEach(message -> insertCall(Names.show(call.target()), message, nameOf(stage)));
-        chain.stream().skip(1).forEach(this::insertAwaiting);
+        insertChain("calls", call, nameOf(stage), nameOf(CutReader.Stage.PROMISE));
+    }
+
+    @Override
+    public void failedCall(Call call) {
+        insertChain("failures", call, "call", "call");
+    }
+
+    @Override
+    public void failedStep(long vat, long object, Value message) {
+        if (!packed.isService(vat)) {
+            insertMessage("failures", Names.show(object), message, "step");
+        }
     }
 
     @Override
     public void hostStep(Value message) {
-        PackedCalls.forHost(message).forEach(this::insertAwaiting);
+        PackedCalls.forHost(message).forEach(each -> insertMessage("calls", null, each, nameOf(CutReader.Stage.PROMISE)));
     }
 
-    private void insertAwaiting(Value message) {
-        insertCall(null, message, nameOf(CutReader.Stage.PROMISE));
+    /** Each later message of a chain waits for the result of the one before it, which has no name yet. */
+    private void insertChain(String table, Call call, String firstLabel, String laterLabel) {
+        List<Value> chain = call.steps().toList().stream().map(Parcel::value).toList();
+        packed.inCall(call.target(), chain.getFirst())
+                .forEach(message -> insertMessage(table, Names.show(call.target()), message, firstLabel));
+        chain.stream().skip(1).forEach(message -> insertMessage(table, null, message, laterLabel));
     }
 
-    private void insertCall(@Nullable String target, Value message, String stage) {
-        insert("calls", null, target, PlainValues.label(message.bytes()), arguments(message), stage);
+    private void insertMessage(String table, @Nullable String target, Value message, String label) {
+        insert(table, null, target, PlainValues.label(message.bytes()), arguments(message), label);
     }
 
     private static String nameOf(CutReader.Stage stage) {

@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -170,6 +171,27 @@ class ExportTest {
         }
     }
 
+    /** Has maps whose keys an export uses too. */
+    public static final class Mimic extends Durable<Void> implements Remote {
+        private final Table<Long, Map<String, String>> maps = table();
+
+        public Mimic() {
+            List.of("$reference", "@form", "$data", "plain").forEach(key -> maps.put((long) maps.size(), Map.of(key, "x")));
+        }
+    }
+
+    /** Its step fails, and is kept for a retry. */
+    public static final class Payer extends Durable<PurseSteps> implements Remote, PurseSteps {
+        public Payer(Purse payee) {
+            var _ = later().send(500, payee, "rent");
+        }
+
+        @Override
+        public Promise<Void> send(long cents, Purse payee, String note) {
+            throw new IllegalStateException("a bug");
+        }
+    }
+
     @TempDir
     Path folder;
 
@@ -305,7 +327,38 @@ class ExportTest {
         String calls = "SELECT group_concat(vat || method || arguments || stage) FROM calls";
         assertThat(ask(before, calls)).isNull();
         assertThat(ask(after, calls)).isEqualTo("tilltake[900]parked");
+        assertThat(ask(after, "SELECT count(*) FROM failures")).isEqualTo("0");
         assertThat(unseen.failure()).isPresent();
+    }
+
+    @Test
+    void whatIsKeptForARetryIsInATableOfItsOwn() throws Exception {
+        World world = World.plan().regions("east").start();
+        Client client = world.client("east");
+        client.release(client.await(client.create("till", Till.class, Blueprint.of(ShutTill.class))).take(900));
+        client.await(client.create("payer", Remote.class, Blueprint.of(Payer.class, open(world, client).getFirst())));
+        world.run(Duration.ofSeconds(5));
+        var probe = new Probe(world.operator("east"), world::await, (_, _) -> {});
+        assertThat(new Incidents(probe, Space.PARKED_TURNS, null, null).decideAll(AdminRequest.Decide.Action.FAIL, "later")).isOne();
+        world.run(Duration.ofSeconds(5));
+        Path file = folder.resolve("failed.db");
+        export(backUp(world, "backup"), file);
+
+        assertThat(ask(file, "SELECT group_concat(concat_ws(' ', vat, method, arguments ->> 0, kind) ORDER BY kind) FROM failures"))
+                .isEqualTo("till take 900 call,payer send 500 step");
+        assertThat(ask(file, "SELECT (SELECT count(*) FROM calls) + (SELECT count(*) FROM steps)")).isEqualTo("0");
+    }
+
+    @Test
+    void aProgramsMapCannotPassForAReferenceOrAForm() throws Exception {
+        World world = World.plan().regions("east").start();
+        Client client = world.client("east");
+        client.await(client.create("mimic", Remote.class, Blueprint.of(Mimic.class)));
+        Path file = folder.resolve("maps.db");
+        export(backUp(world, "backup"), file);
+
+        assertThat(ask(file, "SELECT group_concat(value, ' ' ORDER BY key) FROM rows").replace('"', '\''))
+                .isEqualTo("{'$data':{'$reference':'x'}} {'$data':{'@form':'x'}} {'$data':{'$data':'x'}} {'plain':'x'}");
     }
 
     @ParameterizedTest(name = "to a service: {0}")

@@ -55,6 +55,12 @@ public final class CutReader {
 
         default void call(Stage stage, Call call) {}
 
+        /** A call that has failed, and runs again only if an operator retries it. */
+        default void failedCall(Call call) {}
+
+        /** The same for a step. */
+        default void failedStep(long vat, long object, Value message) {}
+
         /** A step that a kernel's host has saved. */
         default void hostStep(Value message) {}
 
@@ -178,7 +184,14 @@ public final class CutReader {
             if (stage != null && (vats.contains(key.major()) || sessions.contains(key.major()))) {
                 listener.call(stage, step.asCall());
             }
-            boolean hasFailed = step.isCall || rows.get(Key.toBytes(Space.FAILURES, 0, key.minor())) != null;
+            boolean isListed = rows.get(Key.toBytes(Space.FAILURES, 0, key.minor())) != null;
+            boolean isOfProgram = vats.contains(key.major());
+            if (isListed && step.isCall && stage == null && (isOfProgram || sessions.contains(key.major()))) {
+                listener.failedCall(step.asCall());
+            } else if (isListed && !step.isCall && isOfProgram && !HandOuts.owns(step)) {
+                listener.failedStep(key.major(), step.object, step.message);
+            }
+            boolean hasFailed = step.isCall || isListed;
             if (vats.contains(key.major()) && !hasFailed && !HandOuts.owns(step)) {
                 listener.step(
                         key.major(),
