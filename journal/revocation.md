@@ -33,7 +33,21 @@ That still let a node that was cut off take a revoked token for as long as the c
 - **The command tells the others itself.** They save a denial of that token. The danger is an administrator who was revoked during the cut, and denies everyone else.
   A denial that lasts until some version of the map lets the sender choose a version that never comes. So a denial names its sender, and counts only while the node's map has that sender.
 
-**Left.** Nothing can be revoked while most keepers are down. A region that the operator cannot reach either goes on taking the token.
+- **Without the map, the command sends denials to every node.** A node proposes the revocation every ten seconds, for as long as its charter lists both the denied token and the sender.
+  So a denial never outlasts the outage as a second kind of revocation. If two administrators deny each other, the first revocation to commit voids the other denial.
+
+## What no node can know
+
+| Who | One history | Another, with the same packets there |
+|---|---|---|
+| A region that neither the other nodes nor the operator can reach | The token was revoked elsewhere. | Nothing was revoked, and the region must go on serving that token. |
+| A lone node that the revoking operator cannot reach | The others revoked the token. | The others were destroyed, and its holder needs `status` and `override` to save the data. |
+
+Any rule that refuses the token in the first history refuses it in the second. So `token revoke` names such nodes and exits with 1, `status` lists them, and the keepers take no change from them.
+A token with `--expires` bounds the time.
+
+A restore reads a backup, a configuration and an empty folder. In one history that configuration founded a cluster before, which revoked its first token and was then destroyed. In another it was never used. The inputs are the same.
+A date in the `restored` line would only shorten the time for that, and a receipt beside the configuration stays behind when the file is copied to a new machine. So `restore` says that the lines are for one restore.
 
 ## A removed node
 
@@ -49,3 +63,7 @@ A new client learns the removed names from a node, so it gave its token to a rem
 The token seeds an Ed25519 key, and its digest is that of the public key. So the map and the configuration keep their forms. A new prefix tells a client never to send it.
 In a fresh JVM with no cache, on a busy machine, the first check of a proof took 43 ms and the next two 7 and 4. The first key and signature took 108 ms, and later signatures 2 or 3.
 
+
+**What is left has no fix in the client.** A client starts with an authority and the address of a node whose certificate is good. In one history that node was removed. In another it is a member, in a region that is cut off, and must be believed.
+A removed node can send the same bytes. Only a new file on the client can tell them apart, and replacing the authority gives it that with no stop, so no list of revoked certificates was added.
+An old token can be checked only against its SHA-256, which the removed node has too. So whatever proves it to a member, short of the secret, that node could make as well.

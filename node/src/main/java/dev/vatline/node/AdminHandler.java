@@ -71,7 +71,7 @@ record AdminHandler(
             case AdminRequest.KeepMapEntries(int kernel, List<AuditEntry> entries) ->
                 change(kernel, leader -> keepCopies(leader, entries), "", reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
-            case AdminRequest.Deny deny -> denials.add(deny.denial(), reply);
+            case AdminRequest.Deny deny -> denials.add(deny, reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
             case AdminRequest.Collect(int kernel, long[] objects) ->
                 count(kernel, leader -> leader.collect(objects), reply);

@@ -134,7 +134,7 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println(
                 files.isEmpty()
                         ? "Its services post nothing until you add --release-posts. Start it with: vatline cluster up"
-                        : "Start the nodes once all are restored.");
+                        : "Start the nodes once all are restored. Any later restore needs new lines from --new-token: these would bring this token back, even if it had been revoked.");
     }
 
     private String fill(Restore restore, NodeConfig node) {

@@ -1,5 +1,7 @@
 package dev.vatline.cli.admin;
 
+import java.util.concurrent.CompletableFuture;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
@@ -215,7 +217,11 @@ public final class TokenCommand {
             description = "Revoke a token, and close its connections. Exits with 1 if a node has not confirmed that.")
     void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin Operator operator) throws InterruptedException {
         String ownDigest = Tokens.digest(operator.cluster.operatorOptions().token());
-        Charter before = operator.charter();
+        AdminReply map = readMap(operator);
+        if (map instanceof AdminReply.Unavailable) {
+            throw denyWithoutMap(name, ownDigest, operator);
+        }
+        Charter before = map.expect(AdminReply.Chartered.class).charter();
         Optional<Token> listed = before.tokens().stream()
                 .filter(known -> known.name().equals(name))
                 .findFirst();
@@ -226,19 +232,12 @@ public final class TokenCommand {
         AdminReply.Reports last =
                 operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
         List<String> behind = last.nodesBehind(version);
-        List<String> digests = listed.map(token -> List.of(token.digest()))
-                .orElseGet(() -> Denier.findDigests(operator.client(), last.map(), behind, name)
-                        .join());
-        if (digests.isEmpty() && !KeeperEntries.listsRevocation(before.changes(), name)) {
+        List<String> known = listed.map(Token::digest).stream().toList();
+        Optional<List<String>> untold = Denier.denyName(operator.client(), CompletableFuture::join, last.map(), behind, name, known, ownDigest);
+        if (untold.isEmpty() && !KeeperEntries.listsRevocation(before.changes(), name)) {
             throw new IllegalArgumentException("there is no token named " + name);
         }
-        List<String> unaware = digests.isEmpty()
-                ? behind
-                : digests.stream()
-                        .flatMap(digest -> new Denier(operator.client(), last.map(), new Denial(digest, ownDigest))
-                                .tell(behind).join().stream())
-                        .distinct()
-                        .toList();
+        List<String> unaware = untold.orElse(behind);
         if (!unaware.isEmpty()) {
             throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
                     + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
@@ -247,13 +246,33 @@ public final class TokenCommand {
         System.out.println("Revoked the token " + name + " on every node.");
     }
 
-    /** Returns whether that is confirmed. It is in force either way. */
-    private static boolean removeFromMap(Token token, String ownDigest, Operator operator) {
+    /** Returns what the user must be told, since the map does not have the revocation yet. */
+    private static IllegalStateException denyWithoutMap(String name, String ownDigest, Operator operator) {
+        List<Token> copy = operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens();
+        copy.stream().filter(token -> token.name().equals(name)).forEach(token -> requireOther(token, ownDigest));
+        if (copy.stream().filter(Token::administersForEver).allMatch(token -> token.name().equals(name))) {
+            return new IllegalStateException(name + " is the last token that can administer and never expires");
+        }
+        ClusterMap map = operator.status().map();
+        List<String> nodes = map.members().stream().map(ClusterMap.Member::name).toList();
+        return new IllegalStateException("the map does not answer, and "
+                + Denier.denyName(operator.client(), CompletableFuture::join, map, nodes, name, List.of(), ownDigest)
+                .map(unaware -> "will revoke the token " + name + " when it does. Meanwhile every node refuses it"
+                        + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
+                .orElse("no node that does has a token named " + name));
+    }
+
+    private static void requireOther(Token token, String ownDigest) {
         if (token.digest().equals(ownDigest)) {
             throw new IllegalArgumentException(
                     token.name() + " is the token that this command uses. Revoke it with another"
                             + " that can administer, which also shows that the other works");
         }
+    }
+
+    /** Returns whether that is confirmed. It is in force either way. */
+    private static boolean removeFromMap(Token token, String ownDigest, Operator operator) {
+        requireOther(token, ownDigest);
         try {
             operator.amend(new Amendment.Revoke(token.name()));
             return true;

@@ -51,7 +51,6 @@ class ReusedTokenNameIT {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the secret that the map lists is denied", withExceptions = AssertionError.class)
     void revokingTheNameEndsItsEarlierSecretToo() throws Exception {
         assertThat(vatline.run("status --token-file first" + at(3)).output()).contains("has been revoked");
     }

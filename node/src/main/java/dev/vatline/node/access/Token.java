@@ -29,6 +29,11 @@ public record Token(String name, String digest, Grant grant, long expiryMillis) 
         return grant.holder().equals(holder);
     }
 
+    /** A cluster always keeps one such token. */
+    public boolean administersForEver() {
+        return grant.administer() && expiryMillis == NEVER;
+    }
+
     public Token withGrant(Grant other) {
         return new Token(name, digest, other, expiryMillis);
     }

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import java.util.Optional;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Breakage;
@@ -78,8 +79,12 @@ public sealed interface AdminRequest {
     /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
     record Propose(long charterVersion, Amendment amendment) implements Change {}
 
-    /** Gives a denial to those of these nodes that can be reached. Gets {@link AdminReply.Denied}. */
-    record Deny(Denial denial, List<String> nodes) implements AdminRequest {}
+    /** Gives a denial to those of these nodes that can be reached. Gets {@link AdminReply.Denied}. Each also denies whatever secret it has under {@code name}. */
+    record Deny(Denial denial, List<String> nodes, Optional<String> name) implements AdminRequest {
+        public Deny(Denial denial, List<String> nodes) {
+            this(denial, nodes, Optional.empty());
+        }
+    }
 
     /** Gets {@link AdminReply.Tokens}. */
     record ListTokens() implements AdminRequest {}

@@ -1,5 +1,10 @@
 package dev.vatline.node.map;
 
+import java.util.Optional;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
@@ -13,14 +18,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** The {@link Denial}s that this node has been given, and their file. The first loop owns it. */
+/** The {@link Denial}s that this node has been given, and their file. It has the keepers revoke each denied token as soon as they can. The first loop owns it. */
 public final class Denials {
+    private static final long RETRY_NANOS = 10_000_000_000L;
+
+    private final Loop loop;
+    private final AdminRouter router;
     private final Self self;
     private final SavedFile file;
     private final Runnable changed;
     private final Set<Denial> all = new LinkedHashSet<>();
+    private boolean isProposalDue;
 
-    public Denials(Loop loop, Storage storage, Self self, Runnable changed) {
+    public Denials(Loop loop, Storage storage, Self self, AdminRouter router, Runnable changed) {
+        this.loop = loop;
+        this.router = router;
         this.self = self;
         this.changed = changed;
         file = new SavedFile(loop, storage, "denials");
@@ -28,22 +40,50 @@ public final class Denials {
         if (saved != null) {
             all.addAll(Decoder.whole(saved, in -> in.list(each -> new Denial(each.text(), each.text()))));
             self.setDenials(all);
+            loop.execute(this::proposeLater);
         }
     }
 
     /** It names this node in the reply only if the token is refused here, also after a crash. */
-    public void add(Denial denial, Consumer<AdminReply> reply) {
+    public void add(AdminRequest.Deny request, Consumer<AdminReply> reply) {
+        Denial denial = request.denial();
         if (self.savedVersion() == self.charter().version()) {
             all.removeIf(old -> !self.listsToken(old.digest()));
         }
         all.add(denial);
+        request.name().ifPresent(name -> self.charter().tokens().stream()
+                .filter(token -> token.name().equals(name) && !token.digest().equals(denial.byDigest()))
+                .forEach(token -> all.add(new Denial(token.digest(), denial.byDigest()))));
         self.setDenials(all);
         changed.run();
+        proposeLater();
         file.save(
                 new Encoder()
                         .list(all, (each, out) -> out.text(each.digest()).text(each.byDigest()))
                         .finish(),
                 isSaved -> reply.accept(new AdminReply.Denied(
                         isSaved && self.listsToken(denial.byDigest()) ? List.of(self.name()) : List.of())));
+    }
+
+    private void proposeLater() {
+        if (!isProposalDue) {
+            isProposalDue = true;
+            loop.schedule(RETRY_NANOS, this::propose);
+        }
+    }
+
+    /** The keepers take it only from their newest charter, in which the name has this secret and the sender is not revoked. */
+    private void propose() {
+        isProposalDue = false;
+        for (Denial denial : List.copyOf(all)) {
+            listed(denial.digest()).ifPresent(token -> listed(denial.byDigest()).ifPresent(sender -> {
+                router.handle(new AdminRequest.Amend(new Amendment.Revoke(token.name())), sender.grant().holder(), _ -> {});
+                proposeLater();
+            }));
+        }
+    }
+
+    private Optional<Token> listed(String digest) {
+        return self.charter().tokens().stream().filter(token -> token.digest().equals(digest)).findFirst();
     }
 }

@@ -52,7 +52,7 @@ record TokenChanges(CharterDraft draft) {
         draft.tokens.removeAll(revoked);
         draft.pastRights = new Holders(revoked, draft.pastRights).rights();
         if (draft.tokens.stream()
-                .noneMatch(token -> token.grant().administer() && token.expiryMillis() == Token.NEVER)) {
+                .noneMatch(Token::administersForEver)) {
             throw new Objection(
                     "%s is the last token that can administer and never expires: create another first".formatted(name));
         }

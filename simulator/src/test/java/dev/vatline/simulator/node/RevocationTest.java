@@ -240,14 +240,33 @@ class RevocationTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itCanBeRevokedWhileTheMapHasNoLeader() {
         keepers.subList(0, 2).forEach(name -> world.node(name).crash());
 
-        operator.ask(new AdminRequest.Amend(new Amendment.Revoke(LEAKED.name())));
+        assertThat(denyEverywhere(List.of())).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 2));
         world.run(Duration.ofSeconds(15));
-
         assertThat(thief.isClosed()).isTrue();
+
+        world.nodes().forEach(SimulatedNode::crash);
+        world.heal();
+        world.run(Duration.ofSeconds(30));
+        assertThat(world.node(keepers.getFirst()).charter().tokens()).doesNotContain(LEAKED);
+    }
+
+    @Test
+    void aLoneNodeEndsItsEarlierSecretOfANameThatWasUsedAgain() {
+        cutOff(_ -> true);
+        revoke();
+        world.run(Duration.ofSeconds(70));
+
+        assertThat(denyEverywhere(List.of(Tokens.digest("a later secret")))).isEmpty();
+
+        assertThat(Probe.client(world, stray, SECRET).refusal().cause()).isEqualTo(Cause.TOKEN);
+    }
+
+    private List<String> denyEverywhere(List<String> known) {
+        List<String> all = world.nodes().stream().map(SimulatedNode::name).toList();
+        return Denier.denyName(world.operator("east"), world::await, operator.status().map(), all, LEAKED.name(), known, Tokens.digest(World.TOKEN)).orElseThrow();
     }
 
     private void cutOffTheWest() {
