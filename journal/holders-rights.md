@@ -24,4 +24,4 @@ The map has no clock to tell when a holder's last session has expired, so it for
 Suspension is computed and not stored: a token is suspended while its holder has had a right that it lacks. Only an earlier release's data can be in that state, so the migration just adds an empty list.
 A token that can administer is never suspended, so an upgrade cannot lock the operator out.
 
-Earlier releases forgot revoked tokens. A token that was narrowed that way is not found, and the upgrade steps say so. For that reason keyed POSTs keep their `NoLongerAllowed` answer.
+Earlier releases forgot revoked tokens. A token that was narrowed that way is not found, and the upgrade steps say so. For that reason keyed POSTs keep their `NoLongerAllowed` answer, and the repeat of an earlier release's `once` has the names in it checked.

@@ -1,5 +1,8 @@
 package dev.vatline.runtime;
 
+import java.util.Map;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.PlainValues;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.values.Values;
@@ -54,6 +57,24 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
         boolean isServing =
                 method.equals(WorkerDesk.EXCHANGE) && names.stream().anyMatch(name -> name.startsWith(SERVE));
         return matches(methods, method) || isServing ? null : "this token may not call " + Values.quote(method);
+    }
+
+    /** Whether a message to a host asks by name for a vat or a lane that it may not have. */
+    public boolean deniesReference(Value message) {
+        try {
+            return switch (Values.methodOf(message)) {
+                case "lookup", "lookupUnordered", "service" -> firstArgument(message) instanceof String name && !mayLookUp(name);
+                case "create" -> firstArgument(message) instanceof Map<?, ?> order && order.get("name") instanceof String name && !mayLookUp(name);
+                default -> false;
+            };
+        } catch (ValueException _) {
+            // No host has understood it either.
+            return false;
+        }
+    }
+
+    private static @Nullable Object firstArgument(Value message) {
+        return PlainValues.of(message) instanceof List<?> parts && parts.size() > 1 ? parts.get(1) : null;
     }
 
     public boolean mayServe(String service) {

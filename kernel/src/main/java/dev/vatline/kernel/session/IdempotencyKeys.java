@@ -101,6 +101,13 @@ public final class IdempotencyKeys {
         return null;
     }
 
+    /** Before 0.4.0 a holder's rights could narrow. A failure gives nothing away. */
+    boolean mayBeOfWiderToken(Session session, SavedKey first) {
+        Fingerprint fingerprint = first.fingerprint();
+        return fingerprint != null && fingerprint.details() == null && !fingerprint.hasOnlyShapes()
+                && (first.promise() == Names.NONE || !(clists.outcome(session.id, first.promise()) instanceof Outcome.Failure));
+    }
+
     /** Runs a step that a key saved. */
     void resume(long session, Continuation step) {
         byte[] message = step.message.bytes();

@@ -120,6 +120,9 @@ public final class Requests {
         }
         SavedKey first = once == null ? null : keys.find(session, once.key());
         if (once != null && first != null) {
+            if (breach == null && keys.mayBeOfWiderToken(session, first)) {
+                breach = checkNames(principal, request.acts());
+            }
             breach = breach == null ? keys.repeat(session, once, first) : breach.asUnknown();
         }
         if (breach != null) {
@@ -201,6 +204,12 @@ public final class Requests {
             Vat vat = vats.edit(session.id);
             vat.noticesFirst = vat.notices.tail();
         }
+    }
+
+    /** A repeat reaches no host, which is where names are checked otherwise. */
+    private static Outcome.@Nullable Failure checkNames(Principal principal, List<Act> acts) {
+        boolean isDenied = acts.stream().anyMatch(act -> act instanceof Act.Send send && Names.isHost(send.target()) && principal.isDeniedReference().test(send.message()));
+        return isDenied ? Errors.notAllowed("this key was used for a vat that this token may not look up") : null;
     }
 
     private void keep(Session session, long name) {

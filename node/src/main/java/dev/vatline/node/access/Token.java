@@ -22,7 +22,7 @@ public record Token(String name, String digest, Grant grant, long expiryMillis) 
     }
 
     public Principal principal() {
-        return new Principal(grant.holder(), grant.encode(), grant::objectionTo);
+        return new Principal(grant.holder(), grant.encode(), grant::objectionTo, grant::deniesReference);
     }
 
     public boolean isOf(String holder) {

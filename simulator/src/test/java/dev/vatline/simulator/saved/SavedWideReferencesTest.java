@@ -68,11 +68,10 @@ class SavedWideReferencesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aTokenThatWasMadeAgainWithFewerRightsGetsNoneFromAnOldKey(@TempDir Path data) throws IOException {
         try (var cluster = open(data);
                 Client narrow = connect(cluster, "narrow")) {
-            assertThatThrownBy(() -> narrow.await(findOnce(narrow).withdraw())).isInstanceOf(Failure.class);
+            assertThatThrownBy(() -> narrow.await(findOnce(narrow).withdraw())).isInstanceOf(Failure.class).hasMessageContaining("may not look up");
         }
     }
 

@@ -62,7 +62,7 @@ public record Fingerprint(
         return new Fingerprint(hash, ONLY_SHAPES << SHAPE_BITS | shapes >>> (Long.SIZE - SHAPE_BITS), isExact);
     }
 
-    private boolean hasOnlyShapes() {
+    public boolean hasOnlyShapes() {
         return own >>> SHAPE_BITS == ONLY_SHAPES;
     }
 
