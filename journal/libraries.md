@@ -69,7 +69,7 @@ These verdicts are model-labelled, and the libraries' sources were not read. Tim
 | Commons Codec, Collections, CSV, IO, Text and Validator | About 1,460 | About 130 | 2 to 8 each | `Soundex.setMaxLength`, `updateTLDOverride`, `setValidator` |
 
 The rest were lookup tables, lazy hash codes, buffers and caches. A list of some 800 fields would be out of date with each library's next release, so `ReviewedLibraries` lists packages and their setters instead.
-A later release that adds a setter is not noticed. Listed libraries' classes are not initialized by the check, so they cost it nothing.
+Listed libraries' classes are not initialized by the check, so they cost it nothing.
 
 That missed objects that a library hands out, such as the map from `ToStringStyle.getRegistry()`. A second pass read every public static field and called every public static method without parameters twice.
 It listed each shared array, collection that took an item, and object with a setter. Those that can really change, and are not Kotlin's internals, are now refused like setters.
@@ -77,6 +77,14 @@ So is reflection on fields and methods outside the listed libraries. Guarding it
 
 iban4j is not listed: it is proved constant, once the check knows that `Arrays.asList` is a view. Code that only static initializers call may fill a table.
 A first version took a field for changed when a subclass had a constant of the same name.
+
+### Later releases of listed libraries
+
+Tying the list to reviewed versions was rejected: any other Guava would get some 200 findings. So `UnreviewedState` looks only for what is no cache, along direct calls from the program:
+a static field that outside code assigns, one that a static `void` method with parameters assigns, and one that is added to.
+
+Over 100 jars of the listed libraries, from Guava 16 to 33.8, were searched for assignments to static fields outside initializers. CSV and Validator were not among them. There were 25 fields: those of the known setters, and caches in five classes, which have none of those shapes.
+State inside an array, a collection or another object is still not noticed, nor a setter of another shape, since a cache looks the same.
 
 ### Kotlin
 

@@ -16,4 +16,4 @@ and nothing saved says which was meant. To take one back, move the state to a ne
 Found by: an independent review of cedfcb98, by models.
 
 **References that were saved before it cannot be narrowed.** In one history a vat gives a holder `export(Viewer.class, this)`. In another, by a branch of the same program, it gives `this` as a `Purse`, whose `withdraw` the holder later calls by right.
-The first two releases saved the object's one name in both, and no interface, so the rows are the same. To end such a reference, move the state to a new object and have the old one refuse.
+The first two releases saved the object's one name in both, and no interface, so the rows are the same.

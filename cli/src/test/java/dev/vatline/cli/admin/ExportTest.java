@@ -176,7 +176,8 @@ class ExportTest {
         private final Table<Long, Map<String, String>> maps = table();
 
         public Mimic() {
-            List.of("$reference", "@form", "$data", "plain").forEach(key -> maps.put((long) maps.size(), Map.of(key, "x")));
+            List<String> keys = List.of("$reference", "@form", "$data", "plain");
+keys.forEach(key -> maps.put((long) keys.indexOf(key), Map.of(key, "x")));
         }
     }
 

@@ -78,7 +78,7 @@ final class ProgramsCheck {
     private void judge(String program, byte[] jar) {
         HostSettings.standardize();
         try {
-            var _ = LoadedProgram.load(jar).requireDeployable(() -> jar, Vouches.NONE);
+            var _ = LoadedProgram.load(jar).requireStillFit(() -> jar);
         } catch (ProgramRefused why) {
             notes.add("The program %s will not run, so its vats will wait for an upgrade:%n%s"
                     .formatted(program, why.getMessage()));

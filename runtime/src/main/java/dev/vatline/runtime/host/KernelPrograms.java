@@ -294,7 +294,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         Supplier<byte[]> jar = () -> jar(digest, delivery);
         LoadedProgram program = cache.get(digest, jar);
         try {
-            return installation.isJudged(digest) ? program : program.requireDeployable(jar, Vouches.NONE);
+            return installation.isJudged(digest) ? program : program.requireStillFit(jar);
         } catch (ProgramRefused why) {
             throw new ProgramRefused("the program %s waits for `vatline upgrade`, since this release refuses it: %s"
                     .formatted(programOf(delivery), why.getMessage()));

@@ -217,7 +217,7 @@ record Registry(
         String digest = before.digest(target);
         LoadedProgram earlier = past.loaded(digest);
         if (!isJudged(name, digest)) {
-            var _ = earlier.requireDeployable(() -> past.jar(digest), Vouches.NONE);
+            var _ = earlier.requireStillFit(() -> past.jar(digest));
         }
         Map<String, String> moved = past.saved(name)
                 .signatures()

@@ -23,6 +23,9 @@ final class LibraryState {
 
     private final List<Finding> findings = new ArrayList<>();
 
+    /** These stop no program that is deployed already. */
+    private final List<Finding> unreviewed = new ArrayList<>();
+
     /** It runs the static initializers of every class that the program can reach, so the loader is not for turns. */
     LibraryState(Jar jar, ProgramLoader loader) {
         Set<String> own = jar.programClasses().keySet();
@@ -39,10 +42,12 @@ final class LibraryState {
         Statics statics = new Statics(loader, places, origins, startup);
         findings.addAll(statics.findings(classes));
         places.sites().forEach(site -> checkSetters(site, statics.holdsMapper(), startup));
+        UnreviewedState listed = new UnreviewedState(jar.libraries());
+        places.sites().forEach(site -> checkUnreviewed(site, listed, startup));
     }
 
-    List<String> problems(Vouches vouches) {
-        return findings.stream()
+    List<String> problems(Vouches vouches, boolean isNew) {
+        return Stream.concat(findings.stream(), isNew ? unreviewed.stream() : Stream.empty())
                 .filter(finding -> !vouches.covers(Claim.CACHE, finding.subject()))
                 .map(finding -> finding.text() + ADVICE + Claim.CACHE.option(finding.subject()))
                 .toList();
@@ -93,6 +98,15 @@ final class LibraryState {
                         && !(field.flags().has(AccessFlag.FINAL)
                                 && field.findAttribute(Attributes.constantValue())
                                         .isPresent()));
+    }
+
+    private void checkUnreviewed(Site site, UnreviewedState listed, Startup startup) {
+        site.members()
+                .filter(used -> ReviewedLibraries.has(used.owner().asInternalName())
+                        && !ReviewedLibraries.isSetter(used.owner().asInternalName() + "." + used.name().stringValue())
+                        && !startup.isOverWith(site, ""))
+                .flatMap(used -> listed.changedBy(site, used).stream())
+                .forEach(field -> unreviewed.add(new Finding(field, site + ": this changes the static field " + field)));
     }
 
     private void checkSetters(Site site, boolean sharesMapper, Startup startup) {

@@ -105,6 +105,15 @@ public final class LoadedProgram implements MeteredCode {
      * @param jar the one that it was loaded from
      */
     public LoadedProgram requireDeployable(Supplier<byte[]> jar, Vouches vouches) {
+        return judge(jar, vouches, true);
+    }
+
+    /** The same for a jar that was deployed before libraries were judged. It is held to the rules of 0.4.0. */
+    public LoadedProgram requireStillFit(Supplier<byte[]> jar) {
+        return judge(jar, Vouches.NONE, false);
+    }
+
+    private LoadedProgram judge(Supplier<byte[]> jar, Vouches vouches, boolean isNew) {
         ProgramRefused.throwIfAny(objections);
         if (hasLibraries && !isTrusted) {
             LibraryState state = libraryState;
@@ -112,7 +121,7 @@ public final class LoadedProgram implements MeteredCode {
                 state = refusingBadClasses(() -> new LibraryState(new Jar(jar.get()), loader.afresh()));
                 libraryState = state;
             }
-            ProgramRefused.throwIfAny(state.problems(vouches));
+            ProgramRefused.throwIfAny(state.problems(vouches, isNew));
         }
         return this;
     }

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import java.lang.classfile.instruction.InvokeInstruction;
 import static dev.vatline.runtime.program.LibraryJars.GSON;
 import static dev.vatline.runtime.program.LibraryJars.GUAVA;
 import static dev.vatline.runtime.program.LibraryJars.JACKSON_2;
@@ -178,7 +179,6 @@ class LibraryStateTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void stateThatALaterReleaseOfAListedLibraryAddsIsRefused() {
         ClassDesc ids = ClassDesc.of("com.google.common.base.Ids");
         byte[] added = ClassFile.of()
@@ -202,6 +202,47 @@ class LibraryStateTest {
         byte[] jar = LibraryJars.withLibMovedOut(files);
 
         assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:com.google.common.base.Ids.last");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "static long n; static long add() { return n++; } public static void use(int by) { add(); }",
+        "static int n; public static int use(int by) { return n += by; }",
+        "static int n; public static void use(int to) { n = to; }"})
+    void soIsItsCounterOrSetterButNotInAProgramThatIsDeployed(String members) {
+        byte[] jar = withListedLibrary(members);
+
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.n");
+        LoadedProgram program = LoadedProgram.load(jar);
+        assertThat(program.requireStillFit(() -> jar)).isSameAs(program);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soIsStateThatItKeepsInsideAnObject() {
+        byte[] jar = withListedLibrary("static final int[] N = {0}; public static int use(int by) { return N[0] += by; }");
+
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.N");
+    }
+
+    /** Moves a library's static members into a class of a listed package. */
+    private static byte[] withListedLibrary(String members) {
+        ClassDesc added = ClassDesc.of("kotlin.Added");
+        Map<String, byte[]> files = LibraryJars.classes("", "Lib.use(1); result = 1;", "public static class Lib { " + members + " }");
+        ClassTransform redirecting = ClassTransform.transformingMethodBodies((out, element) -> {
+            if (element instanceof FieldInstruction access && access.owner().name().equalsString("app/App$Lib")) {
+                out.fieldAccess(access.opcode(), added, access.name().stringValue(), access.typeSymbol());
+            } else if (element instanceof InvokeInstruction call && call.owner().name().equalsString("app/App$Lib")) {
+                out.invokestatic(added, call.name().stringValue(), call.typeSymbol());
+            } else {
+                out.with(element);
+            }
+        });
+        ClassFile format = ClassFile.of();
+        byte[] moved = format.transformClass(format.parse(files.get("app/App$Lib.class")), added, redirecting);
+        files.compute("app/App.class", (_, bytes) -> format.transformClass(format.parse(bytes), redirecting));
+        files.put("META-INF/lib/kotlin.jar", Jars.zip(Map.of("kotlin/Added.class", moved)));
+        return LibraryJars.withLibMovedOut(files);
     }
 
     private static byte[] withLibrary(String members) {
