@@ -135,7 +135,8 @@ public final class Node implements Acceptor {
                 adminRouter,
                 action -> shards.tell(shard -> shard.replicas.drivers().forEach(action)),
                 this::keeperCopies);
-        var denials = new Denials(firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
+        var denials = new Denials(
+                firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
         adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
         clients = new ClientAcceptor(

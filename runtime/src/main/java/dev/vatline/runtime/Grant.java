@@ -1,14 +1,14 @@
 package dev.vatline.runtime;
 
-import java.util.Map;
-import dev.vatline.values.ValueException;
-import dev.vatline.values.PlainValues;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.values.PlainValues;
+import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +63,12 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
     public boolean deniesReference(Value message) {
         try {
             return switch (Values.methodOf(message)) {
-                case "lookup", "lookupUnordered", "service" -> firstArgument(message) instanceof String name && !mayLookUp(name);
-                case "create" -> firstArgument(message) instanceof Map<?, ?> order && order.get("name") instanceof String name && !mayLookUp(name);
+                case "lookup", "lookupUnordered", "service" ->
+                    firstArgument(message) instanceof String name && !mayLookUp(name);
+                case "create" ->
+                    firstArgument(message) instanceof Map<?, ?> order
+                            && order.get("name") instanceof String name
+                            && !mayLookUp(name);
                 default -> false;
             };
         } catch (ValueException _) {

@@ -87,13 +87,14 @@ public final class PlainValues {
             }
             case FIELDS -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
-                if (in.form() > 1) {
+                boolean hasForm = in.form() > 1;
+                if (hasForm) {
                     fields.put("@form", (long) in.form());
                 }
                 for (String name = in.nextField(); name != null; name = in.nextField()) {
                     fields.put(name, item(in));
                 }
-                boolean looksReserved = (in.form() <= 1 && fields.containsKey("@form"))
+                boolean looksReserved = (!hasForm && fields.containsKey("@form"))
                         || (fields.size() == 1 && (fields.containsKey("$reference") || fields.containsKey("$data")));
                 yield looksReserved ? Map.of("$data", fields) : fields;
             }

@@ -147,7 +147,8 @@ final class SqliteExport implements CutReader.Listener {
 
     @Override
     public void hostStep(Value message) {
-        PackedCalls.forHost(message).forEach(each -> insertMessage("calls", null, each, nameOf(CutReader.Stage.PROMISE)));
+        PackedCalls.forHost(message)
+                .forEach(each -> insertMessage("calls", null, each, nameOf(CutReader.Stage.PROMISE)));
     }
 
     /** Each later message of a chain waits for the result of the one before it, which has no name yet. */

@@ -1,9 +1,6 @@
 package dev.vatline.cli.admin;
 
-import java.util.concurrent.CompletableFuture;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.cli.Json;
-import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
@@ -16,6 +13,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.Times;
 import dev.vatline.platform.PrivateFiles;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import java.io.IOException;
@@ -27,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -233,7 +232,8 @@ public final class TokenCommand {
                 operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
         List<String> behind = last.nodesBehind(version);
         List<String> known = listed.map(Token::digest).stream().toList();
-        Optional<List<String>> untold = Denier.denyName(operator.client(), CompletableFuture::join, last.map(), behind, name, known, ownDigest);
+        Optional<List<String>> untold =
+                Denier.denyName(operator.client(), CompletableFuture::join, last.map(), behind, name, known, ownDigest);
         if (untold.isEmpty() && !KeeperEntries.listsRevocation(before.changes(), name)) {
             throw new IllegalArgumentException("there is no token named " + name);
         }
@@ -248,18 +248,22 @@ public final class TokenCommand {
 
     /** Returns what the user must be told, since the map does not have the revocation yet. */
     private static IllegalStateException denyWithoutMap(String name, String ownDigest, Operator operator) {
-        List<Token> copy = operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens();
+        List<Token> copy = operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class)
+                .tokens();
         copy.stream().filter(token -> token.name().equals(name)).forEach(token -> requireOther(token, ownDigest));
-        if (copy.stream().filter(Token::administersForEver).allMatch(token -> token.name().equals(name))) {
+        if (copy.stream()
+                .filter(Token::administersForEver)
+                .allMatch(token -> token.name().equals(name))) {
             return new IllegalStateException(name + " is the last token that can administer and never expires");
         }
         ClusterMap map = operator.status().map();
         List<String> nodes = map.members().stream().map(ClusterMap.Member::name).toList();
         return new IllegalStateException("the map does not answer, and "
                 + Denier.denyName(operator.client(), CompletableFuture::join, map, nodes, name, List.of(), ownDigest)
-                .map(unaware -> "will revoke the token " + name + " when it does. Meanwhile every node refuses it"
-                        + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
-                .orElse("no node that does has a token named " + name));
+                        .map(unaware ->
+                                "will revoke the token " + name + " when it does. Meanwhile every node refuses it"
+                                        + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
+                        .orElse("no node that does has a token named " + name));
     }
 
     private static void requireOther(Token token, String ownDigest) {

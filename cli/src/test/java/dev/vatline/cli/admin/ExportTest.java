@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,6 +33,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -177,7 +177,7 @@ class ExportTest {
 
         public Mimic() {
             List<String> keys = List.of("$reference", "@form", "$data", "plain");
-keys.forEach(key -> maps.put((long) keys.indexOf(key), Map.of(key, "x")));
+            keys.forEach(key -> maps.put((long) keys.indexOf(key), Map.of(key, "x")));
         }
     }
 
@@ -336,18 +336,28 @@ keys.forEach(key -> maps.put((long) keys.indexOf(key), Map.of(key, "x")));
     void whatIsKeptForARetryIsInATableOfItsOwn() throws Exception {
         World world = World.plan().regions("east").start();
         Client client = world.client("east");
-        client.release(client.await(client.create("till", Till.class, Blueprint.of(ShutTill.class))).take(900));
-        client.await(client.create("payer", Remote.class, Blueprint.of(Payer.class, open(world, client).getFirst())));
+        client.release(client.await(client.create("till", Till.class, Blueprint.of(ShutTill.class)))
+                .take(900));
+        client.await(client.create(
+                "payer",
+                Remote.class,
+                Blueprint.of(Payer.class, open(world, client).getFirst())));
         world.run(Duration.ofSeconds(5));
         var probe = new Probe(world.operator("east"), world::await, (_, _) -> {});
-        assertThat(new Incidents(probe, Space.PARKED_TURNS, null, null).decideAll(AdminRequest.Decide.Action.FAIL, "later")).isOne();
+        assertThat(new Incidents(probe, Space.PARKED_TURNS, null, null)
+                        .decideAll(AdminRequest.Decide.Action.FAIL, "later"))
+                .isOne();
         world.run(Duration.ofSeconds(5));
         Path file = folder.resolve("failed.db");
         export(backUp(world, "backup"), file);
 
-        assertThat(ask(file, "SELECT group_concat(concat_ws(' ', vat, method, arguments ->> 0, kind) ORDER BY kind) FROM failures"))
+        assertThat(
+                        ask(
+                                file,
+                                "SELECT group_concat(concat_ws(' ', vat, method, arguments ->> 0, kind) ORDER BY kind) FROM failures"))
                 .isEqualTo("till take 900 call,payer send 500 step");
-        assertThat(ask(file, "SELECT (SELECT count(*) FROM calls) + (SELECT count(*) FROM steps)")).isEqualTo("0");
+        assertThat(ask(file, "SELECT (SELECT count(*) FROM calls) + (SELECT count(*) FROM steps)"))
+                .isEqualTo("0");
     }
 
     @Test
@@ -358,8 +368,10 @@ keys.forEach(key -> maps.put((long) keys.indexOf(key), Map.of(key, "x")));
         Path file = folder.resolve("maps.db");
         export(backUp(world, "backup"), file);
 
-        assertThat(ask(file, "SELECT group_concat(value, ' ' ORDER BY key) FROM rows").replace('"', '\''))
-                .isEqualTo("{'$data':{'$reference':'x'}} {'$data':{'@form':'x'}} {'$data':{'$data':'x'}} {'plain':'x'}");
+        assertThat(ask(file, "SELECT group_concat(value, ' ' ORDER BY key) FROM rows")
+                        .replace('"', '\''))
+                .isEqualTo(
+                        "{'$data':{'$reference':'x'}} {'$data':{'@form':'x'}} {'$data':{'$data':'x'}} {'plain':'x'}");
     }
 
     @ParameterizedTest(name = "to a service: {0}")

@@ -104,8 +104,11 @@ public final class IdempotencyKeys {
     /** Before 0.4.0 a holder's rights could narrow. A failure gives nothing away. */
     boolean mayBeOfWiderToken(Session session, SavedKey first) {
         Fingerprint fingerprint = first.fingerprint();
-        return fingerprint != null && fingerprint.details() == null && !fingerprint.hasOnlyShapes()
-                && (first.promise() == Names.NONE || !(clists.outcome(session.id, first.promise()) instanceof Outcome.Failure));
+        return fingerprint != null
+                && fingerprint.details() == null
+                && !fingerprint.hasOnlyShapes()
+                && (first.promise() == Names.NONE
+                        || !(clists.outcome(session.id, first.promise()) instanceof Outcome.Failure));
     }
 
     /** Runs a step that a key saved. */

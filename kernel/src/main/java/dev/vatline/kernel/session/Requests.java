@@ -208,7 +208,10 @@ public final class Requests {
 
     /** A repeat reaches no host, which is where names are checked otherwise. */
     private static Outcome.@Nullable Failure checkNames(Principal principal, List<Act> acts) {
-        boolean isDenied = acts.stream().anyMatch(act -> act instanceof Act.Send send && Names.isHost(send.target()) && principal.isDeniedReference().test(send.message()));
+        boolean isDenied = acts.stream()
+                .anyMatch(act -> act instanceof Act.Send send
+                        && Names.isHost(send.target())
+                        && principal.isDeniedReference().test(send.message()));
         return isDenied ? Errors.notAllowed("this key was used for a vat that this token may not look up") : null;
     }
 

@@ -1,6 +1,5 @@
 package dev.vatline.node.admin;
 
-import java.util.Optional;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Breakage;
@@ -12,6 +11,7 @@ import dev.vatline.node.peer.Records;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** What an operator can ask of a cluster, through any of its nodes. */

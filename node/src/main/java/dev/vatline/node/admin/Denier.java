@@ -1,8 +1,5 @@
 package dev.vatline.node.admin;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
@@ -11,7 +8,10 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -45,15 +45,26 @@ public record Denier(AdminClient client, ClusterMap map, Denial denial, Optional
      * Ends every secret that these nodes have under a name, and those that are given. Returns the nodes that have not
      * confirmed that, or nothing if there is no such secret. It blocks.
      */
-    public static Optional<List<String>> denyName(AdminClient client, Function<CompletableFuture<List<String>>, List<String>> waiter,
-            ClusterMap map, List<String> nodes, String name, List<String> known, String ownDigest) {
+    public static Optional<List<String>> denyName(
+            AdminClient client,
+            Function<CompletableFuture<List<String>>, List<String>> waiter,
+            ClusterMap map,
+            List<String> nodes,
+            String name,
+            List<String> known,
+            String ownDigest) {
         Set<String> digests = new TreeSet<>(known);
         digests.addAll(waiter.apply(findDigests(client, map, nodes, name)));
         digests.remove(ownDigest);
-        return digests.isEmpty() ? Optional.empty() : Optional.of(digests.stream()
-                .flatMap(digest -> waiter.apply(new Denier(client, map, new Denial(digest, ownDigest), Optional.of(name)).tell(nodes)).stream())
-                .distinct()
-                .toList());
+        return digests.isEmpty()
+                ? Optional.empty()
+                : Optional.of(digests.stream()
+                        .flatMap(digest -> waiter
+                                .apply(new Denier(client, map, new Denial(digest, ownDigest), Optional.of(name))
+                                        .tell(nodes))
+                                .stream())
+                        .distinct()
+                        .toList());
     }
 
     /** Dials each of them, and has one that answers in each region tell the rest. Completes with those that remain. */

@@ -1,20 +1,20 @@
 package dev.vatline.node.map;
 
-import java.util.Optional;
-import dev.vatline.node.access.Token;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
 import dev.vatline.node.access.Denial;
+import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRouter;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.platform.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -51,9 +51,11 @@ public final class Denials {
             all.removeIf(old -> !self.listsToken(old.digest()));
         }
         all.add(denial);
-        request.name().ifPresent(name -> self.charter().tokens().stream()
-                .filter(token -> token.name().equals(name) && !token.digest().equals(denial.byDigest()))
-                .forEach(token -> all.add(new Denial(token.digest(), denial.byDigest()))));
+        request.name()
+                .ifPresent(name -> self.charter().tokens().stream()
+                        .filter(token ->
+                                token.name().equals(name) && !token.digest().equals(denial.byDigest()))
+                        .forEach(token -> all.add(new Denial(token.digest(), denial.byDigest()))));
         self.setDenials(all);
         changed.run();
         proposeLater();
@@ -76,14 +78,20 @@ public final class Denials {
     private void propose() {
         isProposalDue = false;
         for (Denial denial : List.copyOf(all)) {
-            listed(denial.digest()).ifPresent(token -> listed(denial.byDigest()).ifPresent(sender -> {
-                router.handle(new AdminRequest.Amend(new Amendment.Revoke(token.name())), sender.grant().holder(), _ -> {});
-                proposeLater();
-            }));
+            listed(denial.digest())
+                    .ifPresent(token -> listed(denial.byDigest()).ifPresent(sender -> {
+                        router.handle(
+                                new AdminRequest.Amend(new Amendment.Revoke(token.name())),
+                                sender.grant().holder(),
+                                _ -> {});
+                        proposeLater();
+                    }));
         }
     }
 
     private Optional<Token> listed(String digest) {
-        return self.charter().tokens().stream().filter(token -> token.digest().equals(digest)).findFirst();
+        return self.charter().tokens().stream()
+                .filter(token -> token.digest().equals(digest))
+                .findFirst();
     }
 }

@@ -51,8 +51,7 @@ record TokenChanges(CharterDraft draft) {
                 draft.tokens.stream().filter(token -> token.name().equals(name)).toList();
         draft.tokens.removeAll(revoked);
         draft.pastRights = new Holders(revoked, draft.pastRights).rights();
-        if (draft.tokens.stream()
-                .noneMatch(Token::administersForEver)) {
+        if (draft.tokens.stream().noneMatch(Token::administersForEver)) {
             throw new Objection(
                     "%s is the last token that can administer and never expires: create another first".formatted(name));
         }

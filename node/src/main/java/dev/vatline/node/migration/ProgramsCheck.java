@@ -8,7 +8,6 @@ import dev.vatline.runtime.program.PastUpgrades;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
-import dev.vatline.runtime.program.Vouches;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -14,7 +14,6 @@ import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Removals;
 import dev.vatline.runtime.program.Schema;
-import dev.vatline.runtime.program.Vouches;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;

@@ -103,10 +103,12 @@ final class LibraryState {
     private void checkUnreviewed(Site site, UnreviewedState listed, Startup startup) {
         site.members()
                 .filter(used -> ReviewedLibraries.has(used.owner().asInternalName())
-                        && !ReviewedLibraries.isSetter(used.owner().asInternalName() + "." + used.name().stringValue())
+                        && !ReviewedLibraries.isSetter(used.owner().asInternalName() + "."
+                                + used.name().stringValue())
                         && !startup.isOverWith(site, ""))
                 .flatMap(used -> listed.changedBy(site, used).stream())
-                .forEach(field -> unreviewed.add(new Finding(field, site + ": this changes the static field " + field)));
+                .forEach(
+                        field -> unreviewed.add(new Finding(field, site + ": this changes the static field " + field)));
     }
 
     private void checkSetters(Site site, boolean sharesMapper, Startup startup) {

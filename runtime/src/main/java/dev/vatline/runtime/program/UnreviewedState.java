@@ -1,26 +1,27 @@
 package dev.vatline.runtime.program;
 
-import java.lang.constant.ConstantDescs;
-import java.lang.reflect.AccessFlag;
-import java.lang.classfile.instruction.StackInstruction;
-import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.Instruction;
-import java.lang.classfile.CodeElement;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.Opcode;
-import java.util.stream.Stream;
-import java.util.List;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.StackInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.TreeSet;
-import java.util.HashSet;
 import java.util.HashMap;
-import java.util.Optional;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
 /**
  * Finds state in a {@linkplain ReviewedLibraries reviewed library} that its lists may not know, since any release can add
  * some. It looks only for what is no cache: a static field that others assign, that has a setter, or that counts.
@@ -40,7 +41,9 @@ final class UnreviewedState {
     Set<String> changedBy(Site site, MemberRefEntry member) {
         Set<String> fields = new TreeSet<>();
         assigned(site).ifPresent(fields::add);
-        codeOf(member).filter(inner -> isSetter(inner.method())).forEach(inner -> assigned(inner).ifPresent(fields::add));
+        codeOf(member)
+                .filter(inner -> isSetter(inner.method()))
+                .forEach(inner -> assigned(inner).ifPresent(fields::add));
         Deque<MemberRefEntry> pending = new ArrayDeque<>(List.of(member));
         while (!pending.isEmpty()) {
             MemberRefEntry next = pending.remove();
@@ -61,12 +64,16 @@ final class UnreviewedState {
         }
         return models.computeIfAbsent(owner, _ -> Optional.ofNullable(libraries.model(owner))).stream()
                 .flatMap(type -> type.methods().stream()
-                        .filter(method -> method.methodName().equalsString(member.name().stringValue()) && method.methodType().equalsString(member.type().stringValue()))
+                        .filter(method ->
+                                method.methodName().equalsString(member.name().stringValue())
+                                        && method.methodType()
+                                                .equalsString(member.type().stringValue()))
                         .flatMap(method -> Site.all(type, method)));
     }
 
     private static boolean isSetter(MethodModel method) {
-        return method.flags().has(AccessFlag.STATIC) && method.methodTypeSymbol().parameterCount() > 0
+        return method.flags().has(AccessFlag.STATIC)
+                && method.methodTypeSymbol().parameterCount() > 0
                 && method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_void);
     }
 
@@ -76,16 +83,21 @@ final class UnreviewedState {
                 .filter(element -> element instanceof Instruction && !(element instanceof StackInstruction))
                 .limit(3)
                 .toList();
-        return before.size() == 3 && before.getFirst() instanceof Instruction step && STEPS.contains(step.opcode())
-                && before.getLast() instanceof FieldInstruction load && nameOf(load.field()).equals(field);
+        return before.size() == 3
+                && before.getFirst() instanceof Instruction step
+                && STEPS.contains(step.opcode())
+                && before.getLast() instanceof FieldInstruction load
+                && nameOf(load.field()).equals(field);
     }
 
     private static Optional<String> assigned(Site site) {
         return site.element() instanceof FieldInstruction access && access.opcode() == Opcode.PUTSTATIC
-                ? Optional.of(nameOf(access.field())) : Optional.empty();
+                ? Optional.of(nameOf(access.field()))
+                : Optional.empty();
     }
 
     private static String nameOf(MemberRefEntry member) {
-        return member.owner().asInternalName().replace('/', '.') + "." + member.name().stringValue();
+        return member.owner().asInternalName().replace('/', '.') + "."
+                + member.name().stringValue();
     }
 }

@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.lang.classfile.instruction.InvokeInstruction;
 import static dev.vatline.runtime.program.LibraryJars.GSON;
 import static dev.vatline.runtime.program.LibraryJars.GUAVA;
 import static dev.vatline.runtime.program.LibraryJars.JACKSON_2;
@@ -22,6 +21,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.List;
@@ -205,10 +205,12 @@ class LibraryStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "static long n; static long add() { return n++; } public static void use(int by) { add(); }",
-        "static int n; public static int use(int by) { return n += by; }",
-        "static int n; public static void use(int to) { n = to; }"})
+    @ValueSource(
+            strings = {
+                "static long n; static long add() { return n++; } public static void use(int by) { add(); }",
+                "static int n; public static int use(int by) { return n += by; }",
+                "static int n; public static void use(int to) { n = to; }"
+            })
     void soIsItsCounterOrSetterButNotInAProgramThatIsDeployed(String members) {
         byte[] jar = withListedLibrary(members);
 
@@ -220,7 +222,8 @@ class LibraryStateTest {
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void soIsStateThatItKeepsInsideAnObject() {
-        byte[] jar = withListedLibrary("static final int[] N = {0}; public static int use(int by) { return N[0] += by; }");
+        byte[] jar =
+                withListedLibrary("static final int[] N = {0}; public static int use(int by) { return N[0] += by; }");
 
         assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.N");
     }
@@ -228,11 +231,14 @@ class LibraryStateTest {
     /** Moves a library's static members into a class of a listed package. */
     private static byte[] withListedLibrary(String members) {
         ClassDesc added = ClassDesc.of("kotlin.Added");
-        Map<String, byte[]> files = LibraryJars.classes("", "Lib.use(1); result = 1;", "public static class Lib { " + members + " }");
+        Map<String, byte[]> files =
+                LibraryJars.classes("", "Lib.use(1); result = 1;", "public static class Lib { " + members + " }");
         ClassTransform redirecting = ClassTransform.transformingMethodBodies((out, element) -> {
-            if (element instanceof FieldInstruction access && access.owner().name().equalsString("app/App$Lib")) {
+            if (element instanceof FieldInstruction access
+                    && access.owner().name().equalsString("app/App$Lib")) {
                 out.fieldAccess(access.opcode(), added, access.name().stringValue(), access.typeSymbol());
-            } else if (element instanceof InvokeInstruction call && call.owner().name().equalsString("app/App$Lib")) {
+            } else if (element instanceof InvokeInstruction call
+                    && call.owner().name().equalsString("app/App$Lib")) {
                 out.invokestatic(added, call.name().stringValue(), call.typeSymbol());
             } else {
                 out.with(element);

@@ -266,7 +266,15 @@ class RevocationTest {
 
     private List<String> denyEverywhere(List<String> known) {
         List<String> all = world.nodes().stream().map(SimulatedNode::name).toList();
-        return Denier.denyName(world.operator("east"), world::await, operator.status().map(), all, LEAKED.name(), known, Tokens.digest(World.TOKEN)).orElseThrow();
+        return Denier.denyName(
+                        world.operator("east"),
+                        world::await,
+                        operator.status().map(),
+                        all,
+                        LEAKED.name(),
+                        known,
+                        Tokens.digest(World.TOKEN))
+                .orElseThrow();
     }
 
     private void cutOffTheWest() {

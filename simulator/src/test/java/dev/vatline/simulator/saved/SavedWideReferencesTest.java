@@ -71,7 +71,9 @@ class SavedWideReferencesTest {
     void aTokenThatWasMadeAgainWithFewerRightsGetsNoneFromAnOldKey(@TempDir Path data) throws IOException {
         try (var cluster = open(data);
                 Client narrow = connect(cluster, "narrow")) {
-            assertThatThrownBy(() -> narrow.await(findOnce(narrow).withdraw())).isInstanceOf(Failure.class).hasMessageContaining("may not look up");
+            assertThatThrownBy(() -> narrow.await(findOnce(narrow).withdraw()))
+                    .isInstanceOf(Failure.class)
+                    .hasMessageContaining("may not look up");
         }
     }
 

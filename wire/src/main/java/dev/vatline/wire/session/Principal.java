@@ -1,8 +1,8 @@
 package dev.vatline.wire.session;
 
-import java.util.function.Predicate;
 import dev.vatline.wire.Value;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param objection says why it may not send a message to any other object, or gives null
  * @param isDeniedReference whether a message to a host asks for a reference that it may not have
  */
-public record Principal(String name, byte[] grant, Function<Value, @Nullable String> objection, Predicate<Value> isDeniedReference) {
+public record Principal(
+        String name, byte[] grant, Function<Value, @Nullable String> objection, Predicate<Value> isDeniedReference) {
     public Principal(String name, byte[] grant) {
         this(name, grant, _ -> null, _ -> false);
     }
