@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -40,6 +41,9 @@ final class Binder {
 
     boolean notesPipelines;
 
+    /** What the present node has said that it reads. */
+    int nodesPacketBytes = Limits.PACKET_BYTES;
+
     private int unansweredProbes;
     private boolean hasAskedForNames;
 
@@ -65,9 +69,12 @@ final class Binder {
         if (unansweredProbes > 0) {
             return false;
         }
-        Outcome.Failure refusal = draft.valueBytes() > mostValueBytes
-                ? ClientFailures.tooLarge(draft.valueBytes(), mostValueBytes)
-                : draft.refusal;
+        // A kernel accepts no more than three quarters of a packet, and can itself refuse up to a whole one.
+        long mostBytes = Math.min(mostValueBytes, nodesPacketBytes / 8L * 7);
+        if (draft.valueBytes() > mostBytes) {
+            return refuseTooLarge(draft, ClientFailures.tooLarge(draft.valueBytes(), mostBytes));
+        }
+        Outcome.Failure refusal = draft.refusal;
         if (refusal != null) {
             markUnseen(draft);
             refuseUnsent(draft, refusal);
@@ -80,6 +87,25 @@ final class Binder {
         }
         missing.clear();
         return bound;
+    }
+
+    /** A stage cannot decide again, so its promise gets the failure. */
+    private boolean refuseTooLarge(Draft draft, Outcome.Failure failure) {
+        if (draft.steps.size() == 1
+                && draft.steps.getFirst() instanceof Draft.Resolve resolve
+                && resolve.resolver().isOfStage
+                && resolve.outcome() instanceof Outcome.Data) {
+            Draft rejection =
+                    new Draft(new Caller()).add(new Draft.Resolve(resolve.resolver(), failure.asRan(), List.of()));
+            boolean bound = bind(rejection);
+            if (bound) {
+                intake.finished(draft.sizeBytes() - rejection.sizeBytes());
+            }
+            return bound;
+        }
+        markUnseen(draft);
+        refuseUnsent(draft, failure);
+        return true;
     }
 
     /** Only the kernel can say that no earlier attempt with a key has run. */

@@ -6,6 +6,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Limits;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
@@ -41,6 +42,7 @@ public final class Client implements Directory, AutoCloseable {
     private final Incarnation session;
     private final Lifecycle lifecycle;
     private final Loop loop;
+    private final Supplier<Relay> secondSessions;
     private final Environment.Threads threads;
     private final ProgramWaits waits;
     private final Blocks blocks;
@@ -52,6 +54,12 @@ public final class Client implements Directory, AutoCloseable {
         loop = environment.loop();
         threads = environment.threads();
         lifecycle = new Lifecycle(options, environment, session);
+        secondSessions = () -> new Relay(
+                options.named(null).onKernel(session.route.kernel()),
+                environment.loop(),
+                environment.dialer(),
+                environment.random(),
+                Limits.PACKET_BYTES);
         waits = new ProgramWaits(session, environment);
         blocks = new Blocks(session.scope);
         offers = new Offers(session, waits);
@@ -241,7 +249,8 @@ public final class Client implements Directory, AutoCloseable {
             throw new IllegalArgumentException("a worker must take at least one call at once");
         }
         var attempts = new MethodAttempts(session, threads, Offers.target(type, object));
-        return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts);
+        return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts)
+                .vouchedForBy(new SecondLine(loop, service, secondSessions));
     }
 
     /** In an exported or a worker's method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */

@@ -176,7 +176,8 @@ final class Incarnation implements Line.Owner {
     }
 
     @Override
-    public void opened(int version) {
+    public void opened(int version, int mostPacketBytes) {
+        binder.nodesPacketBytes = mostPacketBytes;
         binder.version = version;
         attached = false;
         mayExist = true;

@@ -34,7 +34,7 @@ final class Line implements Connection.Listener {
         void dialling();
 
         /** A connection to the kernel has started, and nothing has been sent on it. */
-        void opened(int version);
+        void opened(int version, int mostPacketBytes);
 
         void received(List<ToClient> messages);
 
@@ -246,7 +246,7 @@ final class Line implements Connection.Listener {
                         "the cluster at " + address + " has been founded anew, as from a backup")));
             case FromNode.Welcome welcome -> {
                 route.learn(welcome.map());
-                welcomed(welcome.node(), welcome.version());
+                welcomed(welcome.node(), welcome.version(), welcome.mostPacketBytes());
             }
             case FromNode.MapChanged changed -> route.learn(changed.map());
             case FromNode.Redirect(int leader) -> {
@@ -278,7 +278,7 @@ final class Line implements Connection.Listener {
         return !route.hasMajorityOutside(strangers);
     }
 
-    private void welcomed(int node, int version) {
+    private void welcomed(int node, int version, int mostPacketBytes) {
         strangers.remove(address);
         pulse.welcomed();
         if (route.kernel() == KernelChoice.NO_KERNEL) {
@@ -299,7 +299,7 @@ final class Line implements Connection.Listener {
             this.node = node;
             send(new ToNode.Attach(route.kernel()));
             open = true;
-            owner.opened(version);
+            owner.opened(version, mostPacketBytes);
         } else {
             lost("it does not hold kernel " + route.kernel());
         }

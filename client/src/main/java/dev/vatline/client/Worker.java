@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +36,13 @@ public final class Worker {
     static final int USUAL_ROOM = 16;
     static final String ORIGIN = "worker";
     private static final long HEARTBEAT_NANOS = 250_000_000;
+
+    /** Less than this holds up no heartbeat for long, even on a slow link. */
+    private static final int UPLOAD_BYTES = 16 << 10;
+
+    /** The service needs only one call that it still counts as this worker's. */
+    private static final int MOST_VOUCHED_FOR = 64;
+
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     /** How long an attempt is waited for after its timeout. It may never end: see journal/bugs/given-up-attempt-ran-late.md. */
@@ -102,11 +110,13 @@ public final class Worker {
     /** The attempts that have timed out, and still run. */
     private int overrunning;
 
-    /** Those of them that a lane may be waiting for. */
-    private int awaitedOverruns;
+    /** The calls of those that a lane may be waiting for. */
+    private final List<Long> awaitedOverruns = new ArrayList<>();
 
     private @Nullable WorkerDesk desk;
     private Loop.Timer heartbeat = () -> {};
+    private @Nullable SecondLine secondLine;
+    private long answers;
     private boolean isExchanging;
     private boolean isBeating;
     private boolean hasReservedBatch;
@@ -134,6 +144,14 @@ public final class Worker {
         return worker;
     }
 
+    Worker vouchedForBy(SecondLine line) {
+        session.onLoop(() -> {
+            secondLine = line;
+            var _ = ended.whenComplete((_, _) -> line.close());
+        });
+        return this;
+    }
+
     /**
      * Completes once the worker has been stopped, or its client closed. It fails if the client ends otherwise, if its token may
      * not serve, or if the service does not exist or no longer does.
@@ -151,13 +169,30 @@ public final class Worker {
         return ended();
     }
 
+    /** As {@link #stop()}, but it gives its calls up, and fails, once the service has not answered for a whole {@code patience}. */
+    public CompletableFuture<Void> stop(Duration patience) {
+        session.onLoop(() -> requireAnAnswerWithin(patience));
+        return stop();
+    }
+
+    private void requireAnAnswerWithin(Duration patience) {
+        long before = answers;
+        loop.schedule(ProgramWaits.nanos(patience), () -> {
+            if (answers != before) {
+                requireAnAnswerWithin(patience);
+            } else if (!ended.isDone()) {
+                fail(ClientFailures.unknown("Unreachable", "the service does not answer"));
+            }
+        });
+    }
+
     private int room(int reported) {
         int places = role.atOnce - (taken.size() - reported) - overrunning;
         return isStopping ? 0 : Math.clamp(memory.room(), 0, Math.max(0, places));
     }
 
     private boolean isIdle() {
-        return taken.isEmpty() && awaitedOverruns == 0;
+        return taken.isEmpty() && awaitedOverruns.isEmpty();
     }
 
     private void exchangeIfDue() {
@@ -282,6 +317,15 @@ public final class Worker {
     private void beat() {
         // A service that is out of reach must not keep the room of others.
         reserveBatch(false);
+        if (secondLine != null
+                && isExchanging
+                && !isIdle()
+                && !ended.isDone()
+                && session.scope.intake.unsavedBytes() > UPLOAD_BYTES) {
+            secondLine.vouchFor(Stream.concat(taken.keySet().stream(), awaitedOverruns.stream())
+                    .limit(MOST_VOUCHED_FOR)
+                    .toList());
+        }
         if (isIdle()) {
             exchangeIfDue();
         } else if (!isExchanging) {
@@ -392,9 +436,9 @@ public final class Worker {
             if (mayBeGivenUp) {
                 // This goes ahead of the timeout's report, which is still queued on the loop.
                 unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
-                awaitedOverruns++;
+                awaitedOverruns.add(number);
                 after(over, () -> {
-                    awaitedOverruns--;
+                    awaitedOverruns.remove(Long.valueOf(number));
                     unsent.add(AttemptReport.of(Notice.HAS_ENDED, number));
                 });
             }
@@ -419,6 +463,7 @@ public final class Worker {
                     .thenRun(() -> session.onLoop(() -> {
                         // To look at a failure keeps it from the operator's list.
                         var _ = answer.failure();
+                        answers++;
                         if (!ended.isDone()) {
                             orFail(() -> then.accept(answer));
                         }
@@ -436,6 +481,9 @@ public final class Worker {
     }
 
     private void fail(Outcome.Failure reason) {
+        if (ended.isDone()) {
+            return;
+        }
         for (Taken job : taken.values()) {
             job.attempt.forget();
             job.arguments.end(session.scope.intake);

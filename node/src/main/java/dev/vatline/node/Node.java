@@ -21,6 +21,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.client.ClientAcceptor;
+import dev.vatline.node.client.FirstWord;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.HeapBudget;
@@ -56,10 +57,10 @@ import dev.vatline.platform.Peer;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -184,17 +185,19 @@ public final class Node implements Acceptor {
     public Connection.Listener accepted(Accepted connection) {
         return switch (connection.peer()) {
             case Peer.Node(String name) ->
-                new PeerHandshake(
-                        connection,
-                        name,
-                        self,
-                        shards.all().stream()
-                                .map(shard -> shard.peers.channels())
-                                .toList(),
-                        control.channels(),
-                        map::offered,
-                        map::peerHas,
-                        shards.first().complaints::log);
+                new FirstWord(
+                        new PeerHandshake(
+                                connection,
+                                name,
+                                self,
+                                shards.all().stream()
+                                        .map(shard -> shard.peers.channels())
+                                        .toList(),
+                                control.channels(),
+                                map::offered,
+                                map::peerHas,
+                                shards.first().complaints::log),
+                        clients.accepted(connection));
             case Peer.Client _ -> clients.accepted(connection);
         };
     }
@@ -234,9 +237,14 @@ public final class Node implements Acceptor {
         return self.token(Tokens.digest(secret));
     }
 
+    /** While it has posts under way, a drain does not remove it. */
+    void setPosting(boolean isPosting) {
+        self.setPosting(isPosting);
+    }
+
     /** Returns its secret, which only this process knows. */
     String newOwnToken(Grant grant) {
-        String secret = UUID.randomUUID().toString();
+        String secret = Tokens.generate(new SecureRandom());
         self.setOwnToken(new Token(grant.holder(), Tokens.digest(secret), grant));
         return secret;
     }

@@ -47,6 +47,7 @@ public final class NodeMain {
             Thread.ofPlatform().name("vatline-upkeep").daemon().start(JvmUpkeep::run);
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
+                process.dropPosts();
                 throw new IllegalStateException(why);
             });
             LOG.info(

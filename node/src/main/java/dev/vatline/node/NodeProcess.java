@@ -83,7 +83,12 @@ public final class NodeProcess implements AutoCloseable {
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
         node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, config, culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
-        posts.serve(node, config, loops.getFirst(), tuning.kernel().caps().packetBytes());
+        posts.serve(
+                node,
+                config,
+                certificates.tls,
+                loops.getFirst(),
+                tuning.kernel().caps().packetBytes());
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {
@@ -167,16 +172,22 @@ public final class NodeProcess implements AutoCloseable {
         if (!isClosed) {
             isClosed = true;
             LOG.info("Stopping");
-            posts.finish();
-            if (web != null) {
+            posts.finish(() -> {
                 node.handOver(() -> {});
-                web.close();
-            }
+                if (web != null) {
+                    web.close();
+                }
+            });
             stopNode();
             port.close();
             folder.close();
             LOG.info("Stopped");
         }
+    }
+
+    /** For a process that may no longer speak for its node, and so must not wait for its posts. */
+    void dropPosts() {
+        posts.close();
     }
 
     private void stopNode() {

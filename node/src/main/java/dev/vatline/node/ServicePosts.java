@@ -1,22 +1,26 @@
 package dev.vatline.node;
 
+import dev.vatline.base.Versions;
+import dev.vatline.node.charter.Self;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Pipe;
+import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.service.ServiceProgram;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts what posts services' calls to their HTTP addresses, once a kernel that this node leads has any. */
 public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable {
@@ -27,7 +31,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
         /** Comes on a kernel's loop, several times a second while a service has calls. */
         void ensure(String service, int kernel);
 
-        /** Takes no more calls. The result completes once the services have the answers of those under way. */
+        /** Takes no more calls. The result completes once the services have the answers of those under way, or are out of reach. */
         CompletableFuture<Void> finish();
 
         void close();
@@ -36,36 +40,45 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
     /**
      * The node that they work for.
      *
-     * @param token may serve every service. No other node knows it.
+     * @param token may serve every service. No other node knows it: those go by this node's certificate.
      * @param credentials the folder of the files that endpoints name
+     * @param spool a folder for files that last only while they are open
      */
     public record Site(
             Supplier<Address> address,
             Dialer dialer,
             String token,
             Path credentials,
+            Path spool,
             int mostPacketBytes,
-            LongSupplier clusterMillis) {}
+            LongSupplier clusterMillis,
+            Consumer<Boolean> hasWorkers) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(ServicePosts.class);
     private static final long FINISH_SECONDS = 5;
 
     private @Nullable Supplier<Site> site;
     private @Nullable Workers workers;
 
-    synchronized void serve(Node node, NodeConfig config, Loop firstLoop, int mostPacketBytes) {
+    synchronized void serve(Node node, NodeConfig config, Tls tls, Loop firstLoop, int mostPacketBytes) {
         Supplier<Address> address =
                 () -> Optional.ofNullable(node.charter().map().named(config.name()))
                         .map(ClusterMap.Member::address)
                         .orElse(config.listen());
-        // Whichever node a worker looks for, it finds this one. Another leader starts workers of its own.
-        Dialer dialer = (_, loop, listener) -> Pipe.dial(node, firstLoop, loop, listener);
+        Dialer anyNode = new OwnDialer(node, config, tls, firstLoop);
+        // Release 0.4.0 takes no other node's worker.
+        Dialer dialer = (to, loop, listener) -> node.charter().clusterVersion() >= Versions.SECOND
+                ? anyNode.dial(to, loop, listener)
+                : Pipe.dial(node, firstLoop, loop, listener);
         site = () -> new Site(
                 address,
                 dialer,
-                node.newOwnToken(new Grant("node " + config.name(), false, List.of(Grant.SERVE + "*"))),
+                node.newOwnToken(Self.grantOfNode(config.name())),
                 config.tls().key().resolveSibling(""),
+                config.data(),
                 mostPacketBytes,
-                () -> node.nowMillis(firstLoop));
+                () -> node.nowMillis(firstLoop),
+                node::setPosting);
     }
 
     @Override
@@ -80,12 +93,17 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
         workers.ensure(service, kernel);
     }
 
-    /** Waits a little for the posts under way, whose answers can be saved only while this node leads. */
-    void finish() {
-        startFinishing()
-                .exceptionally(_ -> null)
+    /** Waits for the posts under way. No new one starts until another node leads, so {@code handOver} waits only a little. */
+    void finish(Runnable handOver) {
+        CompletableFuture<Void> finished = startFinishing().exceptionally(_ -> null);
+        finished.copy()
                 .completeOnTimeout(null, FINISH_SECONDS, TimeUnit.SECONDS)
                 .join();
+        handOver.run();
+        if (!finished.isDone()) {
+            LOG.info("Waiting for the posts under way, each for up to its service's attempt timeout");
+            finished.join();
+        }
     }
 
     private synchronized CompletableFuture<Void> startFinishing() {
@@ -98,6 +116,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
         site = null;
         if (workers != null) {
             workers.close();
+            workers = null;
         }
     }
 }

@@ -70,7 +70,7 @@ public final class WebPort implements AutoCloseable {
                 exporter,
                 config,
                 web,
-                new WebDialer(node, config, certificates.tls, loop),
+                new OwnDialer(node, config, certificates.tls.asClient(), loop),
                 mostPacketBytes,
                 certificates.forWeb(),
                 certificates::expiries);

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts on real threads and sockets, while nodes stop or are full. */
 @Timeout(300)
@@ -70,7 +71,6 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(value = "It waits for only five seconds", withExceptions = AssertionError.class)
     void aNodeThatIsStoppedWaitsForASlowPost() throws Exception {
         checkAReplyAfterAStop(Duration.ofSeconds(20));
     }
@@ -96,7 +96,6 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(value = "A node can report its posts only while it leads", withExceptions = AssertionError.class)
     void aNodeThatGivesTheLeadBackStillReportsItsPosts() throws Exception {
         cluster.awaitHealthy(PATIENCE);
         LocalNode home = cluster.leaderOf(0);
@@ -112,6 +111,44 @@ class ServiceAttemptsIT extends OnThreeNodes {
             accept(post);
             assertThat(paid).succeedsWithin(PATIENCE);
         }
+    }
+
+    @Test
+    void aNodeThatIsDrainedStillReportsItsPosts() throws Exception {
+        cluster.grow(cluster.regions());
+        cluster.awaitHealthy(PATIENCE);
+        try (Client client = connect()) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            LocalNode leader = cluster.leaderOf(0);
+            var process = leader.process().orElseThrow();
+            var drained = inBackground("nodes drain " + leader.name());
+            process.onExit().completeOnTimeout(process, 40, TimeUnit.SECONDS).join();
+            if (process.isAlive()) {
+                accept(post);
+            }
+            assertThat(paid).succeedsWithin(PATIENCE);
+            assertThat(drained).succeedsWithin(PATIENCE);
+        }
+    }
+
+    @Test
+    void aPostOutlastsTheRetirementOfItsKernel() throws Exception {
+        try (Client client = Client.connect(cluster.operatorOptions().onKernel(1))) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            var retired = inBackground("retire --kernel 0");
+            Thread.sleep(Duration.ofSeconds(20));
+            accept(post);
+            assertThat(paid).succeedsWithin(PATIENCE);
+            assertThat(retired).succeedsWithin(PATIENCE);
+        }
+    }
+
+    private Future<?> inBackground(String command) {
+        var task = new FutureTask<>(() -> launcher.succeed(command));
+        Thread.startVirtualThread(task);
+        return task;
     }
 
     @Test
@@ -156,7 +193,6 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(value = "Its heartbeats share the connection", withExceptions = AssertionError.class)
     void aWorkerIsNotTakenForDeadDuringASlowUpload() throws Exception {
         launcher.succeed("services create scans --attempts 1");
         var options = cluster.operatorOptions();

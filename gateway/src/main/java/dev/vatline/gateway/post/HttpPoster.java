@@ -61,7 +61,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param credentials the folder of the files that endpoints name
  */
-record HttpPoster(CloseableHttpClient http, ReplyMemory.Share replies, Path credentials, Scope scope, String origin)
+record HttpPoster(
+        CloseableHttpClient http,
+        ReplyMemory.Share replies,
+        ReplySpool spool,
+        Path credentials,
+        Scope scope,
+        String origin)
         implements Relay.Poster {
     /** About what an attempt takes of the heap: its thread, its connection's buffers, and the start of its reply. */
     static final int ATTEMPT_BYTES = 64 << 10;
@@ -197,10 +203,7 @@ record HttpPoster(CloseableHttpClient http, ReplyMemory.Share replies, Path cred
             InputStream in = entity.getContent();
             byte[] body = in.readNBytes(SMALL_REPLY_BYTES);
             if (body.length == SMALL_REPLY_BYTES && isFinal(reply.getCode())) {
-                long length = entity.getContentLength();
-                room.take(length < 0 ? MOST_REPLY_BYTES : (int) Math.min(length, MOST_REPLY_BYTES));
-                body = new SequenceInputStream(new ByteArrayInputStream(body), in).readNBytes(MOST_REPLY_BYTES + 1);
-                room.shrinkTo(body.length);
+                body = spool.read(new SequenceInputStream(new ByteArrayInputStream(body), in), MOST_REPLY_BYTES, room);
             }
             return new Reply(reply.getCode(), body);
         } finally {

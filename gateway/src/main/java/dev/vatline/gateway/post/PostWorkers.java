@@ -8,11 +8,14 @@ import dev.vatline.node.ServicePosts;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hc.client5.http.SystemDefaultDnsResolver;
@@ -24,6 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class PostWorkers implements ServicePosts.Workers {
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** How long a worker that takes no more calls goes on trying to reach its service. */
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private static final Duration PATIENCE_AT_A_STOP = Duration.ofSeconds(8);
+
     private static final int COPIES_OF_A_CALL = 4;
 
     private record Key(String service, int kernel) {}
@@ -32,6 +40,10 @@ public final class PostWorkers implements ServicePosts.Workers {
 
     private final NettyLoop loop = NettyLoop.start("vatline-posts");
     private final Map<Key, Running> workers = new HashMap<>();
+
+    /** Also those that only finish their posts, since the service or its kernel's lead has gone elsewhere. */
+    private final Set<Worker> unfinished = new HashSet<>();
+
     private ServicePosts.@Nullable Site site;
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final CallMemory calls = new CallMemory(heapBytes / 4, HttpPoster.ATTEMPT_BYTES, COPIES_OF_A_CALL);
@@ -65,8 +77,8 @@ public final class PostWorkers implements ServicePosts.Workers {
                 .thenComposeAsync(
                         _ -> {
                             isFinishing = true;
-                            return CompletableFuture.allOf(workers.values().stream()
-                                    .map(running -> running.worker.stop())
+                            return CompletableFuture.allOf(unfinished.stream()
+                                    .map(worker -> worker.stop(PATIENCE_AT_A_STOP))
                                     .toArray(CompletableFuture<?>[]::new));
                         },
                         loop::execute);
@@ -87,20 +99,28 @@ public final class PostWorkers implements ServicePosts.Workers {
                 .datingBy(node.clusterMillis());
         Worker worker = relay.serve(
                 key.service,
-                new HttpPoster(http, replies.new Share(), node.credentials(), relay.scope(), "service " + key.service),
+                new HttpPoster(
+                        http,
+                        replies.new Share(),
+                        new ReplySpool(node.spool()),
+                        node.credentials(),
+                        relay.scope(),
+                        "service " + key.service),
                 calls);
+        unfinished.add(worker);
+        node.hasWorkers().accept(true);
         var _ = worker.ended().whenComplete((_, _) -> {
+            unfinished.remove(worker);
+            node.hasWorkers().accept(!unfinished.isEmpty());
             forget(key, relay);
             relay.close();
         });
         return new Running(relay, worker, () -> {});
     }
 
-    /** A worker whose kernel has another leader by now can report nothing, and would never end. */
     private void stop(Key key, Running running) {
         forget(key, running.relay);
-        var _ = running.worker.stop();
-        loop.schedule(6 * IDLE_NANOS, running.relay::close);
+        var _ = running.worker.stop(PATIENCE);
     }
 
     private void forget(Key key, Relay relay) {

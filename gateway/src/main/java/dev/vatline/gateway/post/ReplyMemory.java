@@ -4,8 +4,8 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * One node's room for the replies that it is reading, or whose services have yet to save them. Those without room stay in their sockets.
- * Half is kept for services that hold none, so one whose replies stall does not stop the others.
+ * One node's room for whole replies whose services have yet to save them. Those without room stay in the {@link ReplySpool}.
+ * Half is kept for services that hold none, so one that is out of reach does not stop the others.
  */
 final class ReplyMemory {
     private final long halfBytes;
@@ -71,7 +71,7 @@ final class ReplyMemory {
             }
         }
 
-        synchronized void shrinkTo(int mostBytes) {
+        private synchronized void shrinkTo(int mostBytes) {
             if (heldBytes > mostBytes) {
                 release(share, heldBytes - mostBytes);
                 heldBytes = mostBytes;

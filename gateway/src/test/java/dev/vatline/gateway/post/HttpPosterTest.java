@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Posts to a socket of the test's own, which replies with exactly the bytes that it is told to. */
 class HttpPosterTest {
@@ -43,13 +44,16 @@ class HttpPosterTest {
     private static final Scope NO_REFERENCES = (Scope) Proxy.newProxyInstance(
             Scope.class.getClassLoader(), new Class<?>[] {Scope.class}, InvocationHandler::invokeDefault);
 
+    @TempDir
+    static Path spool;
+
     private final List<String> bodies = new CopyOnWriteArrayList<>();
     private final AtomicInteger connections = new AtomicInteger();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
     private final CloseableHttpClient http = HttpPoster.newClient(names);
     private final ReplyMemory replies = new ReplyMemory(HttpPoster.MOST_REPLY_BYTES);
-    private final HttpPoster poster = newService();
+    private HttpPoster poster = newService();
     private ServerSocket server;
     private volatile String reply = reply(200, "1");
 
@@ -118,11 +122,31 @@ class HttpPosterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each keeps a MiB until its timeout", withExceptions = AssertionError.class)
     void manyServicesWhoseRepliesStallLeaveRoomForAnother() throws InterruptedException {
-        getsRoom(replies.new Share());
-        getsRoom(replies.new Share());
-        assertThat(getsRoom(replies.new Share())).isTrue();
+        reply = "HTTP/1.1 200 OK\r\n\r\n" + "x".repeat(900_000);
+        List<Posted> stalled = new ArrayList<>();
+        for (int service = 0; service < 20; service++) {
+            stalled.add(post());
+            poster = newService();
+        }
+        while (bodies.size() < stalled.size()) {
+            Thread.sleep(1);
+        }
+        reply = reply(200, '"' + "x".repeat(900_000) + '"');
+        assertThat(post().ending).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("final value");
+        assertThat(stalled).noneMatch(post -> post.ending.isDone());
+        stalled.forEach(post -> post.attempt.forget());
+        stalled.forEach(post -> post.ending.join());
+        assertThat(spool).isEmptyDirectory();
+    }
+
+    @Test
+    void aReplyCanHaveAMebibyteAndNoMore() {
+        reply = reply(200, '"' + "x".repeat(HttpPoster.MOST_REPLY_BYTES - 2) + '"');
+        assertThat(post().ending.join()).isEqualTo("final value");
+        poster = newService();
+        reply = reply(200, '"' + "x".repeat(HttpPoster.MOST_REPLY_BYTES - 1) + '"');
+        assertThat(post().ending.join()).isEqualTo("final UNKNOWN UnreadableResult");
     }
 
     @Test
@@ -178,7 +202,7 @@ class HttpPosterTest {
     }
 
     private HttpPoster newService() {
-        return new HttpPoster(http, replies.new Share(), Path.of(""), NO_REFERENCES, "bank");
+        return new HttpPoster(http, replies.new Share(), new ReplySpool(spool), Path.of(""), NO_REFERENCES, "bank");
     }
 
     /** Whether a reply of unknown length, which then stalls, gets its room at once. */
@@ -222,11 +246,12 @@ class HttpPosterTest {
                     while (body.length() < length) {
                         body.append((char) in.read());
                     }
+                    String answer = reply;
                     bodies.add(body.toString());
-                    if (reply.isEmpty()) {
+                    if (answer.isEmpty()) {
                         break;
                     }
-                    socket.getOutputStream().write(reply.getBytes(UTF_8));
+                    socket.getOutputStream().write(answer.getBytes(UTF_8));
                 }
             }
         }

@@ -6,6 +6,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
 public final class Self implements Topology {
+    private static final String NO_SECRET = "certificate";
+
     public static final String ALONE =
             "this node has heard from no other for a minute, so it cannot tell whether the token has been revoked";
 
@@ -31,6 +34,7 @@ public final class Self implements Topology {
     private volatile Known known;
     private volatile long savedVersion;
     private volatile @Nullable Token ownToken;
+    private volatile boolean isPosting;
     private volatile boolean knowsTokens = true;
     private volatile boolean isAlone;
     private volatile List<Denial> denials = List.of();
@@ -141,11 +145,38 @@ public final class Self implements Topology {
         isAlone = alone;
     }
 
-    /** Adds a token for this process's own clients, which is in no charter. */
-    public boolean isOwn(Token token) {
-        return token.equals(ownToken);
+    public boolean isPosting() {
+        return isPosting;
     }
 
+    public void setPosting(boolean posting) {
+        isPosting = posting;
+    }
+
+    /** What the workers of another member get for its certificate. No secret has its digest. */
+    public @Nullable Token tokenOfNode(String node) {
+        ClusterMap.Member member = map().named(node);
+        Grant grant = grantOfNode(node);
+        return member == null || member.standing() == ClusterMap.Standing.REMOVED
+                ? null
+                : new Token(node, NO_SECRET, grant);
+    }
+
+    public static Grant grantOfNode(String node) {
+        return new Grant("node " + node, false, List.of(Grant.SERVE + "*"));
+    }
+
+    /** What has become of a token that was accepted. */
+    public @Nullable Token presentFormOf(Token token) {
+        return token.digest().equals(NO_SECRET) ? tokenOfNode(token.name()) : token(token.digest());
+    }
+
+    /** Whether it is that of this node's workers, or another's. */
+    public boolean isOfNode(Token token) {
+        return token.equals(ownToken) || token.digest().equals(NO_SECRET);
+    }
+
+    /** Adds a token for this process's own clients, which is in no charter. */
     public void setOwnToken(Token token) {
         ownToken = token;
     }

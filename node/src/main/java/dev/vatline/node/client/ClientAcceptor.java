@@ -56,8 +56,8 @@ public final class ClientAcceptor implements Acceptor {
 
     /** Gives a client whose token was recognized its port, or refuses it. */
     void admit(Accepted connection, Token token, long mapVersion, int version, TokenCheck.Asker handshake) {
-        // The node's own workers can go to no other node, and take no client's place.
-        boolean isOwn = self.isOwn(token);
+        // Nodes' own workers can go to no other node, and take no client's place.
+        boolean isOwn = self.isOfNode(token);
         boolean isSpare = !isOwn && connected.get() >= capacity.clients;
         if (isSpare
                 && (!token.grant().may(Role.OBSERVE) || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
@@ -86,7 +86,7 @@ public final class ClientAcceptor implements Acceptor {
     void left(Token token, boolean wasSpare) {
         if (wasSpare) {
             spareByToken.computeIfPresent(token.digest(), (_, places) -> places == 1 ? null : places - 1);
-        } else if (!self.isOwn(token)) {
+        } else if (!self.isOfNode(token)) {
             connected.decrementAndGet();
         }
     }

@@ -10,6 +10,7 @@ import dev.vatline.node.telemetry.Complaints;
 import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.Peer;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
@@ -77,7 +78,20 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
             refused(Cause.UNAVAILABLE, "this node is not in the cluster's map");
         } else {
             mapVersion = hello.mapVersion();
+            identify(hello);
+        }
+    }
+
+    private void identify(ToNode.Hello hello) {
+        if (!(connection.peer() instanceof Peer.Node(String name))) {
             tokens.start(hello.token(), this);
+            return;
+        }
+        Token token = self.knowsTokens() ? self.tokenOfNode(name) : null;
+        if (token == null) {
+            refused(Cause.UNAVAILABLE, Labels.printable(name) + " is not in the cluster's map");
+        } else {
+            recognized(token);
         }
     }
 

@@ -101,7 +101,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     ClientPort welcome(long mapVersion) {
         home.ports.add(this);
         send(new FromNode.Welcome(
-                self.id(), self.charter().fingerprint(), told.version() > mapVersion ? told : null, version));
+                self.id(),
+                self.charter().fingerprint(),
+                told.version() > mapVersion ? told : null,
+                version,
+                acceptor.mostPacketBytes()));
         return this;
     }
 
@@ -219,7 +223,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     /** An attached client needs a new map only to find its kernel's other replicas, and to keep its token from a removed node. */
     void charterChanged() {
-        Token present = self.token(token.digest());
+        Token present = self.presentFormOf(token);
         if (present == null) {
             refuse(Cause.TOKEN, self.hasExpired(token) ? "the token has expired" : "the token has been revoked");
         } else if (!token.equals(present)) {

@@ -29,6 +29,7 @@ final class CheckIns {
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
     private final Map<Integer, Integer> roomForKernels = new HashMap<>();
     private final Set<Integer> newFolders = new HashSet<>();
+    private final Set<Integer> posting = new HashSet<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private Set<String> presentZones = Set.of();
@@ -46,6 +47,19 @@ final class CheckIns {
     void heard(int node, long atMillis) {
         heardMillis.put(node, atMillis);
         absentSinceMillis.remove(node);
+    }
+
+    void setPosting(int node, boolean isPosting) {
+        if (isPosting) {
+            posting.add(node);
+        } else {
+            posting.remove(node);
+        }
+    }
+
+    /** Whether it has posts under way, whose answers nobody would take from a removed node. */
+    boolean isPosting(int node) {
+        return isPresent(node) && posting.contains(node);
     }
 
     void hasRoom(int node, int kernels) {

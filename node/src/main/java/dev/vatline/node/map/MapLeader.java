@@ -174,6 +174,7 @@ public final class MapLeader {
         reporters.add(node);
         if (recordsFolders()) {
             folderIds.show(node, checkIn.folder());
+            roll.setPosting(node, checkIn.isPosting().orElse(false));
             roll.setNewFolder(node, folderIds.isNew(node));
         }
     }

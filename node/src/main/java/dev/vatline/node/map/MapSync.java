@@ -304,7 +304,8 @@ public final class MapSync implements MapLeader.Outlet {
                     load,
                     listener.disk(),
                     tuning.kernels(),
-                    folder.id());
+                    folder.id(),
+                    Optional.of(self.isPosting()));
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {

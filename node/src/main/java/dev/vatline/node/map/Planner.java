@@ -482,6 +482,7 @@ final class Planner {
     private void removeDrained() {
         for (Member node : List.copyOf(draft.nodes)) {
             if (node.standing() == Standing.DRAINING
+                    && !roll.isPosting(node.id())
                     && draft.seats.stream().noneMatch(seat -> seat.holders().contains(node.id()))) {
                 draft.put(node.with(Standing.REMOVED));
                 // No later step counts a region that has no node left.

@@ -252,7 +252,8 @@ public sealed interface PeerMessage {
             LoadReport load,
             DiskReport disk,
             int roomForKernels,
-            Optional<Long> folder)
+            Optional<Long> folder,
+            Optional<Boolean> isPosting)
             implements OfMap {}
 
     /**

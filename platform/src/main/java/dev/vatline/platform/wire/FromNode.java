@@ -2,6 +2,8 @@ package dev.vatline.platform.wire;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Limits;
+import dev.vatline.base.Versions;
 import org.jspecify.annotations.Nullable;
 
 /** What a node says to a client, one to a packet. */
@@ -31,8 +33,29 @@ public sealed interface FromNode {
      * @param fingerprint differs between a cluster and one that is restored from its backup
      * @param map null unless it is newer than the client's
      * @param version the one that this connection speaks: the cluster's, or the client's newest if that is older
+     * @param mostPacketBytes the largest request that this node reads. Version 4 does not say.
      */
-    record Welcome(int node, long fingerprint, @Nullable ClusterMap map, int version) implements FromNode {}
+    record Welcome(int node, long fingerprint, @Nullable ClusterMap map, int version, int mostPacketBytes)
+            implements FromNode {
+        private void write(Encoder out) {
+            out.number(node)
+                    .number(fingerprint)
+                    .optional(map, ClusterMap::write)
+                    .number(version);
+            if (version >= Versions.SECOND) {
+                out.number(mostPacketBytes);
+            }
+        }
+
+        private static Welcome read(Decoder in) {
+            int node = in.count();
+            long fingerprint = in.number();
+            ClusterMap map = in.optional(ClusterMap::read);
+            int version = in.count();
+            return new Welcome(
+                    node, fingerprint, map, version, version >= Versions.SECOND ? in.count() : Limits.PACKET_BYTES);
+        }
+    }
 
     /** A newer map. It can come at any time, and always comes before a {@link Redirect} that needs it. */
     record MapChanged(ClusterMap map) implements FromNode {}
@@ -66,12 +89,7 @@ public sealed interface FromNode {
         Encoder out = new Encoder();
         switch (this) {
             case Refused refused -> out.tag(0).text(refused.cause.name()).text(refused.message);
-            case Welcome welcome ->
-                out.tag(1)
-                        .number(welcome.node)
-                        .number(welcome.fingerprint)
-                        .optional(welcome.map, ClusterMap::write)
-                        .number(welcome.version);
+            case Welcome welcome -> welcome.write(out.tag(1));
             case Packet _ -> throw new AssertionError();
             case Pong(int idleSlowdown) -> out.tag(3).number(idleSlowdown);
             case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
@@ -89,7 +107,7 @@ public sealed interface FromNode {
         }
         return Decoder.whole(packet, in -> switch (in.tag()) {
             case 0 -> new Refused(ClusterMap.constant(Cause.class, in), in.text());
-            case 1 -> new Welcome(in.count(), in.number(), in.optional(ClusterMap::read), in.count());
+            case 1 -> Welcome.read(in);
             case 3 -> new Pong(in.count());
             case 4 -> new Administered(in.number(), in.bytes());
             case 5 -> new MapChanged(ClusterMap.read(in));

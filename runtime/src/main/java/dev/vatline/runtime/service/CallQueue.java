@@ -370,6 +370,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                     silentTicks.put(worker, 0);
                 }
             }
+            case IS_ALIVE -> {
+                Optional.ofNullable(running.get(number)).map(Head::worker).ifPresent(workers::add);
+                workers.forEach(holder -> silentTicks.put(holder, 0));
+            }
             case HAS_ENDED -> {
                 if (workers.remove(Long.valueOf(worker))) {
                     setOverruns(number, workers);

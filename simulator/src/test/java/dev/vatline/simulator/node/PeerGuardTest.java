@@ -86,6 +86,7 @@ class PeerGuardTest {
                         LoadReport.NONE,
                         DiskReport.NONE,
                         1,
+                        Optional.empty(),
                         Optional.empty()),
                 "not a hello");
     }

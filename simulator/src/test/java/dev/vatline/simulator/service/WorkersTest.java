@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call, one answer or the rest of a worker's process harms no other call. */
 class WorkersTest {
@@ -118,7 +118,6 @@ class WorkersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A client is not told its node's largest packet", withExceptions = AssertionError.class)
     void anAnswerThatIsLargerThanAPacketDoesNotEndItsWorker() {
         Caps tiny = Caps.DEFAULT.forHeap(64 << 20, 4);
         start(tiny, ServicePolicy.DEFAULT);
@@ -127,6 +126,27 @@ class WorkersTest {
         var ended = process.ended();
         world.runUntil(() -> large.isSettled() || ended.isDone());
         assertThat(ended).isNotDone();
+        assertThatThrownBy(large::get).hasMessageContainingAll("TooLarge", "threw");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "false,true", "false,false"})
+    void norDoesThatOfAStageOrAnExportedObject(boolean isWorker, boolean isStage) {
+        Caps tiny = Caps.DEFAULT.forHeap(64 << 20, 4);
+        start(tiny, ServicePolicy.DEFAULT);
+        Archive archive = (_, bytes) -> isStage
+                ? process.promise(CompletableFuture.completedFuture(new byte[bytes]))
+                : Promise.of(new byte[bytes]);
+        if (isWorker) {
+            process.serve(NAME, Archive.class, archive);
+        } else {
+            process.serve(NAME, Guide.class, () -> process.export(Archive.class, archive));
+        }
+        Archive target = isWorker ? lane(Archive.class) : lane(Guide.class).archive();
+        assertThatThrownBy(() -> client.await(target.swap(new byte[0], tiny.packetBytes() + 1), PATIENCE))
+                .hasMessageContaining("TooLarge")
+                .hasMessageNotContaining("not run");
+        assertThat(client.await(target.swap(new byte[0], 7), PATIENCE)).hasSize(7);
     }
 
     @Test
@@ -144,6 +164,21 @@ class WorkersTest {
         var _ = lane(Shelf.class).put(new byte[0]);
         world.run(ServicePolicy.DEFAULT.timeout().plusSeconds(10));
         assertThat(stages).filteredOn(stage -> !stage.isDone()).hasSize(1);
+    }
+
+    @Test
+    void aStoppingWorkerWaitsForAsLongAsItsServiceAnswers() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(PATIENCE));
+        var worker = process.serve(NAME, Shelf.class, _ -> process.promise(new CompletableFuture<>()));
+        var _ = lane(Shelf.class).put(new byte[0]);
+        world.run(Duration.ofSeconds(1));
+        var stopped = worker.stop(Duration.ofSeconds(2));
+        world.run(Duration.ofSeconds(20));
+        assertThat(stopped).isNotDone();
+
+        world.nodes().forEach(node -> node.crash());
+        world.run(Duration.ofSeconds(5));
+        assertThat(stopped).isCompletedExceptionally();
     }
 
     @Test

@@ -56,7 +56,9 @@ public interface WorkerDesk extends Remote {
         /** An attempt has timed out, and still runs. */
         OVERRUNS,
         /** Such an attempt has ended, or is no longer waited for. */
-        HAS_ENDED;
+        HAS_ENDED,
+        /** The worker that has the call is alive, though its own connection is full. */
+        IS_ALIVE;
 
         public Report about(long number) {
             return new Report(-number, null, null, new Failure(Failure.Certainty.UNKNOWN, name(), "", ""), false);

@@ -11,15 +11,15 @@ import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.wire.ClusterMap;
 import org.jspecify.annotations.Nullable;
 
-/** How the web port's clients reach the cluster. They show no certificate, or nodes would take them for peers. */
-final class WebDialer implements Dialer {
+/** How the clients in a node's own process reach the cluster. */
+final class OwnDialer implements Dialer {
     private final Node node;
     private final NodeConfig config;
     private final Tls tls;
     private final Loop firstLoop;
     private @Nullable Dialer network;
 
-    WebDialer(Node node, NodeConfig config, Tls tls, Loop firstLoop) {
+    OwnDialer(Node node, NodeConfig config, Tls tls, Loop firstLoop) {
         this.tls = tls;
         this.node = node;
         this.config = config;
@@ -36,7 +36,7 @@ final class WebDialer implements Dialer {
 
     private synchronized Dialer network() {
         if (network == null) {
-            network = new NettyNetwork(tls.asClient(), NodeProcess.injection(config));
+            network = new NettyNetwork(tls, NodeProcess.injection(config));
         }
         return network;
     }

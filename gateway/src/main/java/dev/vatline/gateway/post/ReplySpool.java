@@ -1,0 +1,32 @@
+package dev.vatline.gateway.post;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Keeps a large reply in a file with no name until it is whole, so that no memory is held for as long as an address pleases. */
+record ReplySpool(Path folder) {
+    private static final int BUFFER_BYTES = 8 << 10;
+
+    /** Reads to the end, or a little past {@code mostBytes}. */
+    byte[] read(InputStream reply, int mostBytes, ReplyMemory.Part room) throws IOException, InterruptedException {
+        try (var file = FileChannel.open(Files.createTempFile(folder, "reply-", null), READ, WRITE, DELETE_ON_CLOSE)) {
+            OutputStream out = Channels.newOutputStream(file);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            int bytes = 0;
+            for (int count; bytes <= mostBytes && (count = reply.read(buffer)) >= 0; bytes += count) {
+                out.write(buffer, 0, count);
+            }
+            room.take(Math.min(bytes, mostBytes));
+            return Channels.newInputStream(file.position(0)).readNBytes(bytes);
+        }
+    }
+}
