@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.node.audit.AuditedRequests;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -146,7 +147,7 @@ public final class Node implements Acceptor {
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,
-                adminHandler::takeFromClient);
+                new AuditedRequests(firstLoop, self, overrides, adminHandler::takeFromClient)::take);
     }
 
     /**

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /**
  * The entries of overrides, which are made when no group may be able to commit. Each is written to a file before its
- * override, and stays there until the keepers have it. It belongs to the first loop.
+ * override, and stays there until the keepers have it. {@link AuditedRequests} uses it too. It belongs to the first loop.
  */
 public final class OverrideEntries {
     private static final String FILE = "audit-entries";
@@ -52,6 +52,13 @@ public final class OverrideEntries {
             }
             save(() -> then.accept(isDone));
         })));
+    }
+
+    /** Saves an entry as it stands. */
+    void add(AuditEntry entry, Runnable then) {
+        undelivered.add(entry);
+        deliver(entry);
+        save(then);
     }
 
     private void deliver(AuditEntry entry) {

@@ -107,6 +107,14 @@ class LostAuditEntriesTest {
         assertThat(entriesOf(world)).extracting(AuditLog.Line::detail).contains("forget keys");
     }
 
+    @Test
+    void aCollectionOfCyclesHasAnEntry() {
+        world.await(world.operator("east").ask(new AdminRequest.Collect(1, new long[0]))).expect(AdminReply.Decided.class);
+        world.run(A_WHILE);
+
+        assertThat(entriesOf(world)).extracting(line -> line.who() + " " + line.action() + " " + line.subject()).containsOnlyOnce("admin collect kernel 1");
+    }
+
     /** A few large entries stand for about 100,000 small ones. */
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)

@@ -173,6 +173,18 @@ class InitTest {
         assertThat(operator.health().problems()).anyMatch(problem -> problem.contains("have empty or damaged disks"));
     }
 
+    @Test
+    void theAuditLogSaysWhoFoundedIt() {
+        start(4, 3);
+        wipe(world.nodes());
+
+        assertThat(init()).isEqualTo(DONE);
+        world.run(A_WHILE);
+
+        assertThat(operator.ask(new AdminRequest.ReadEntries(0, 0)).expect(AdminReply.Entries.class).entries())
+                .extracting(entry -> entry.who() + " " + entry.action()).containsExactly("admin init");
+    }
+
     private void start(int nodes, int replicas) {
         world = World.plan()
                 .regions("east")

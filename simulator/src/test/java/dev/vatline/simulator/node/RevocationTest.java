@@ -106,13 +106,13 @@ class RevocationTest {
 
     @Test
     void aNodeConfirmsOnlyWhatItHasSaved() {
-        world.node(stray).fillDisk(true);
+        world.node(stray).failSyncs(true);
         long version = revoke();
         world.run(Duration.ofSeconds(5));
 
         assertThat(thief.isClosed()).isTrue();
         assertThat(operator.status().nodesBehind(version)).containsExactly(stray);
-        world.node(stray).fillDisk(false);
+        world.node(stray).failSyncs(false);
         world.run(Duration.ofSeconds(5));
         assertThat(operator.status().nodesBehind(version)).isEmpty();
     }
