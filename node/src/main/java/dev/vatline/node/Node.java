@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import dev.vatline.node.audit.AuditedRequests;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
@@ -16,6 +15,7 @@ import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.audit.AuditCopier;
+import dev.vatline.node.audit.AuditedRequests;
 import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.charter.Amendment;

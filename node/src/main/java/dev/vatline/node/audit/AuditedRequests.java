@@ -1,14 +1,15 @@
 package dev.vatline.node.audit;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import dev.vatline.node.diagnosis.Words;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.Loop;
+import dev.vatline.values.directory.AuditEntry;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 /** Lists an operator's founding, which no group can commit, and collection of cycles, which nodes also do by themselves. */
 public record AuditedRequests(Loop loop, Self self, OverrideEntries entries, Handler handler) {
     /** Takes a client's request, and replies on the first loop. */
@@ -18,32 +19,39 @@ public record AuditedRequests(Loop loop, Self self, OverrideEntries entries, Han
 
     public void take(AdminRequest request, String who, Consumer<AdminReply> reply) {
         switch (request) {
-            case AdminRequest.Found _ -> handler.take(request, who, answer -> {
-                // A refused founding must leave an empty folder empty.
-                if (answer instanceof AdminReply.Done) {
-                    entries.add(started(who, "init", self.map().cluster(), "").ending(AuditEntry.DONE), () -> reply.accept(answer));
-                } else {
-                    reply.accept(answer);
-                }
-            });
+            case AdminRequest.Found _ ->
+                handler.take(request, who, answer -> {
+                    // A refused founding must leave an empty folder empty.
+                    if (answer instanceof AdminReply.Done) {
+                        entries.add(
+                                started(who, "init", self.map().cluster(), "").ending(AuditEntry.DONE),
+                                () -> reply.accept(answer));
+                    } else {
+                        reply.accept(answer);
+                    }
+                });
             case AdminRequest.Collect order -> collect(order, who, reply);
             default -> handler.take(request, who, reply);
         }
     }
 
     private void collect(AdminRequest.Collect order, String who, Consumer<AdminReply> reply) {
-        AuditEntry entry = started(who, "collect", Charter.show(order.kernel()), "up to " + Words.count(order.objects().length, "object"));
+        AuditEntry entry = started(
+                who, "collect", Charter.show(order.kernel()), "up to " + Words.count(order.objects().length, "object"));
         var answer = new CompletableFuture<AdminReply>();
-        entries.around(entry, then -> handler.take(order, who, given -> {
-            answer.complete(given);
-            then.accept(given instanceof AdminReply.Decided);
-        }), _ -> {
-            if (answer.join() instanceof AdminReply.Unavailable) {
-                entries.add(entry, () -> reply.accept(answer.join()));
-            } else {
-                reply.accept(answer.join());
-            }
-        });
+        entries.around(
+                entry,
+                then -> handler.take(order, who, given -> {
+                    answer.complete(given);
+                    then.accept(given instanceof AdminReply.Decided);
+                }),
+                _ -> {
+                    if (answer.join() instanceof AdminReply.Unavailable) {
+                        entries.add(entry, () -> reply.accept(answer.join()));
+                    } else {
+                        reply.accept(answer.join());
+                    }
+                });
     }
 
     private AuditEntry started(String who, String action, String subject, String detail) {

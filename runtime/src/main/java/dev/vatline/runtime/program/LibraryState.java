@@ -104,9 +104,9 @@ final class LibraryState {
         site.members()
                 .filter(used -> ReviewedLibraries.has(used.owner().asInternalName())
                         && !ReviewedLibraries.isSetter(used.owner().asInternalName() + "."
-                                + used.name().stringValue())
-                        && !startup.isOverWith(site, ""))
+                                + used.name().stringValue()))
                 .flatMap(used -> listed.changedBy(site, used).stream())
+                .filter(_ -> !startup.isOverWith(site, ""))
                 .forEach(
                         field -> unreviewed.add(new Finding(field, site + ": this changes the static field " + field)));
     }

@@ -37,7 +37,7 @@ final class UnreviewedState {
         this.libraries = libraries;
     }
 
-    /** The fields that a site outside those libraries changes by using a member of one. Each counter is given only once. */
+    /** The fields that a site outside those libraries changes by using a member of one. */
     Set<String> changedBy(Site site, MemberRefEntry member) {
         Set<String> fields = new TreeSet<>();
         assigned(site).ifPresent(fields::add);
@@ -53,6 +53,10 @@ final class UnreviewedState {
                     inner.members().forEach(pending::add);
                 });
             }
+        }
+        if (!fields.isEmpty()) {
+            // Another site may lead to the same field, and must not pass for that.
+            followed.clear();
         }
         return fields;
     }

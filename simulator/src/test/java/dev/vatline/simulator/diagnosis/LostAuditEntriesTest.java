@@ -109,10 +109,13 @@ class LostAuditEntriesTest {
 
     @Test
     void aCollectionOfCyclesHasAnEntry() {
-        world.await(world.operator("east").ask(new AdminRequest.Collect(1, new long[0]))).expect(AdminReply.Decided.class);
+        world.await(world.operator("east").ask(new AdminRequest.Collect(1, new long[0])))
+                .expect(AdminReply.Decided.class);
         world.run(A_WHILE);
 
-        assertThat(entriesOf(world)).extracting(line -> line.who() + " " + line.action() + " " + line.subject()).containsOnlyOnce("admin collect kernel 1");
+        assertThat(entriesOf(world))
+                .extracting(line -> line.who() + " " + line.action() + " " + line.subject())
+                .containsOnlyOnce("admin collect kernel 1");
     }
 
     /** A few large entries stand for about 100,000 small ones. */

@@ -181,8 +181,11 @@ class InitTest {
         assertThat(init()).isEqualTo(DONE);
         world.run(A_WHILE);
 
-        assertThat(operator.ask(new AdminRequest.ReadEntries(0, 0)).expect(AdminReply.Entries.class).entries())
-                .extracting(entry -> entry.who() + " " + entry.action()).containsExactly("admin init");
+        assertThat(operator.ask(new AdminRequest.ReadEntries(0, 0))
+                        .expect(AdminReply.Entries.class)
+                        .entries())
+                .extracting(entry -> entry.who() + " " + entry.action())
+                .containsExactly("admin init");
     }
 
     private void start(int nodes, int replicas) {
