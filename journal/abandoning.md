@@ -76,7 +76,7 @@ So they are a known issue. `LeftoverRowsTest` and `BrokenForOneHolderTest` have 
 ## Left
 
 - The keys of `/call` that lost shards kept are forgotten. Refusing all keys of those shards for a day would be safe, and would stop a third of keyed calls.
-- A survey copies objects' rows only to drop them, and holds the cluster's counts in one process. It has not been run on a large cluster.
+- A survey copies objects' rows only to drop them.
 - If the map has lost its majority too, the way out is still a backup.
 
 ## Lost keys

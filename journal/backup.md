@@ -22,12 +22,30 @@ stamp, and the old one may not know that it has been replaced. So after **all** 
 that it had no successor during the cut, and that the rows it cut have committed. An empty commit would not do, since it asks nobody.
 The map is read in the same way afterwards, in case a kernel was added.
 
-The price is that an election fails the backup. Storing the cut in the log would let a successor go on, but every follower would then
-have to keep a view.
+So an election in those three round trips starts the backup again.
 
 A restore writes each replica's checkpoint directly, as if one entry had made all the rows. An empty replica is then simply behind, and
 gets a snapshot. The backup's number and its kernels' regions go into the configuration, and not just into the data folder: otherwise a node
 that lost its disk would work out a different first map, and a region that nobody restored would serve empty kernels.
+
+## A cut that outlives its leader
+
+At first only the leader kept the rows, so any election during the copy started it all again.
+
+| Option | Why not, or why |
+|---|---|
+| Copy only that kernel again, later | Its copy would be from another moment. |
+| Let the old leader keep its view | It does not outlive a crash. |
+| Write each cut to the replicas' disks | Not built. It needs a stored form, and room for a second copy. |
+| Mark the cut in the log | Chosen. Each follower takes a view as it applies the mark, and so does a replica that replays it after a restart. |
+
+The mark deletes a key of the log's own space, which the last release ignores. All replicas make the same parts of the same rows, so a reader says only how many rows it has, and
+a replica repeats its last part or skips ahead. That request needs cluster version 5. A request with no position is answered only from the view that was confirmed: one taken again after a restart would give its first rows twice.
+
+A follower cannot know whether the cut was confirmed, and need not: the reader does. A replica that moves away keeps its files open until the reader has finished.
+
+The price is that followers too keep their overlay and checkpoint files as at the cut, and for a minute after a restart that replays a mark.
+A cut is still lost if every replica of one kernel is down, or has restarted from a later checkpoint.
 
 ## Causes that pass outside
 
@@ -61,7 +79,7 @@ otherwise an old backup's sessions would expire in its first second, with their 
 ## On real processes
 
 No commit waits for a backup. At its cut a kernel seals one batch early and copies the index of its [overlay](../docs/storage.md#checkpoints).
-Rows are then read off its thread, 1 MiB at a time, and the command takes eight kernels at once. Until its copy is done, a leader
+Rows are then read off its thread, 1 MiB at a time, and the command takes eight kernels at once. Until its copy is done, each replica
 keeps the overlay and the checkpoint's files as they were at the cut.
 
 Three nodes with 512 MiB heaps shared one disk with the command, on a 32-core machine that was fully busy with other work. A client

@@ -1,6 +1,7 @@
 package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
@@ -11,7 +12,11 @@ public final class Surveyor {
     private final Survey survey;
 
     public Surveyor(Set<Integer> abandoned) {
-        survey = new Survey(abandoned);
+        this(abandoned, Longs.Pages.IN_HEAP);
+    }
+
+    public Surveyor(Set<Integer> abandoned, Longs.Pages pages) {
+        survey = new Survey(abandoned, pages);
     }
 
     /** Whether a kernel is in the middle of a move, so that it cannot be read. */

@@ -68,4 +68,10 @@ public interface Leadership {
 
     /** The rows as they are now, including writes that have not committed yet. It must be closed. */
     View view();
+
+    /**
+     * Has each follower {@linkplain Replica.Listener#cut take a view} of the rows as they are now, if that can be done. A
+     * commit must follow before any more are written.
+     */
+    default void markCut(long cut) {}
 }

@@ -13,6 +13,7 @@ import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.release.ReleaseSender;
 import dev.vatline.log.store.BatchWriter;
+import dev.vatline.log.store.CutMark;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.View;
@@ -50,6 +51,7 @@ final class Leading implements Leadership, Rows {
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable Waiter membersWaiter;
+    private byte @Nullable [] cutMark;
     private long waitingBytes;
     private long commits;
     private boolean isHeld;
@@ -99,6 +101,17 @@ final class Leading implements Leadership, Rows {
         if (releases.endBatch(lastIndex()) || !parts.isEmpty()) {
             scope.run(onProposed);
         }
+        if (cutMark != null && !hasEnded) {
+            unproposed.add(new Part(LogEntry.Kind.BATCH, cutMark));
+            store.logged(cutMark.length);
+            cutMark = null;
+            scope.run(onProposed);
+        }
+    }
+
+    @Override
+    public void markCut(long cut) {
+        cutMark = CutMark.encode(cut);
     }
 
     @Override

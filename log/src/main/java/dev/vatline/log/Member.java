@@ -107,7 +107,7 @@ final class Member {
                 context.tuning(),
                 context.random(),
                 this::advance);
-        applier = new Applier(scope, log, store, context.tuning());
+        applier = new Applier(scope, log, store, context.tuning(), context.listener()::cut);
         scrub = new Scrub(scope, store);
         rollCall = new RollCall(context.self(), context.wishes(), floor);
         rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
@@ -120,6 +120,7 @@ final class Member {
     void start() {
         // Before the first poll goes out, since that tells the other founders that this one has joined.
         noteIfRepaired();
+        applier.passOverOldCuts(writer.commitIndex());
         applier.hurry(writer.commitIndex());
         int preferred = context.wishes().preferredLeader();
         raft.start(context.self()
@@ -399,6 +400,7 @@ final class Member {
             endTerm();
             if (wasLeading) {
                 applier.rollBack();
+                applier.passOverOldCuts(writer.commitIndex());
                 context.listener().deposed();
             }
         }

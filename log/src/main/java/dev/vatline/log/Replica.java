@@ -8,6 +8,7 @@ import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
+import dev.vatline.log.store.View;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -65,6 +66,11 @@ public interface Replica {
 
         /** The batch of a packet that the leader {@linkplain Leadership#delegate delegated} here has committed. */
         default void release(int leader, byte[] packet) {}
+
+        /** Gets the rows at a {@linkplain Leadership#markCut mark} that has committed, perhaps not for the first time. It must close them. */
+        default void cut(long cut, View rows) {
+            rows.close();
+        }
     }
 
     /** Returns at once, and reads the disk away from the loop. */

@@ -15,6 +15,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.PagedAnswer;
 import dev.vatline.node.audit.KernelChanges;
 import dev.vatline.node.audit.OverrideEntries;
+import dev.vatline.node.backup.CutKeeper;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -46,8 +47,8 @@ record AdminHandler(
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
     void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {
-        if (request instanceof AdminRequest.Copy copy) {
-            copy(copy, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
+        if (request instanceof AdminRequest.Copy || request instanceof AdminRequest.ResumeCopy) {
+            answer(request, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
         } else {
             router.handle(request, who, reply);
         }
@@ -73,6 +74,8 @@ record AdminHandler(
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.Deny deny -> denials.add(deny, reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
+            case AdminRequest.ResumeCopy copy -> withCuts(copy.kernel(), reply, cuts -> cuts.take(copy, reply));
+            case AdminRequest.ResumeScan scan -> resume(scan, reply);
             case AdminRequest.Collect(int kernel, long[] objects) ->
                 count(kernel, leader -> leader.collect(objects), reply);
             case AdminRequest.ReadCharter _ ->
@@ -213,6 +216,10 @@ record AdminHandler(
             ReplicaHost host = shard.replicas.get(request.kernel());
             KernelDriver driver = host == null ? null : host.driver();
             Leadership stopped = host == null ? null : host.stoppedLeadership();
+            CutKeeper cuts = shard.replicas.cutsOf(request.kernel());
+            if (cuts != null && cuts.take(request, reply)) {
+                return;
+            }
             if (host != null && stopped != null) {
                 host.capture().takeStopped(request, stopped, reply);
             } else if (host == null || driver == null) {
@@ -225,12 +232,37 @@ record AdminHandler(
 
     /** Refuses a step if the term has changed, since a new leader could join a search after the other kernels had cut. */
     private void scan(AdminRequest.Scan request, Consumer<AdminReply> reply) {
+        withCuts(request.kernel(), _ -> {}, cuts -> cuts.overhear(request.kernel(), request.search(), request.step()));
         withDriver(request.kernel(), reply, driver -> {
             ReplicaHost host = shards.of(request.kernel()).replicas.get(request.kernel());
             if (host == null || host.report().term() != request.term()) {
                 reply.accept(new AdminReply.Refused("its leader has changed"));
             } else {
                 host.capture().scan(request, driver, reply);
+            }
+        });
+    }
+
+    private void resume(AdminRequest.ResumeScan request, Consumer<AdminReply> reply) {
+        boolean isAsked = request.node() == self.id();
+        withCuts(request.kernel(), reply, cuts -> {
+            if (isAsked) {
+                cuts.take(request, reply);
+            } else {
+                cuts.overhear(request.kernel(), request.search(), AdminRequest.Copy.Step.KEEP);
+                reply.accept(NOT_HERE);
+            }
+        });
+    }
+
+    private void withCuts(int kernel, Consumer<AdminReply> reply, Consumer<CutKeeper> action) {
+        NodeLoop shard = shards.of(kernel);
+        shard.loop.execute(() -> {
+            CutKeeper cuts = shard.replicas.cutsOf(kernel);
+            if (cuts == null) {
+                reply.accept(NOT_HERE);
+            } else {
+                action.accept(cuts);
             }
         });
     }

@@ -1,16 +1,17 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.examine.PagedKeys;
+import dev.vatline.kernel.examine.PagedMap;
+import dev.vatline.kernel.examine.PagedRecords;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.stream.LinkSurvey;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,51 +31,96 @@ final class PathSurvey {
         LOST_PLACE
     }
 
-    private record Hop(long name, int home) {}
+    private record Hop(long name, int home) {
+        static final Hop NONE = new Hop(Names.NONE, 0);
 
-    /** @param path null if its holder can send nothing on it */
-    private record Wait(int kernel, Key watcher, @Nullable Hop path, Repair repair) {
-        Wait(int kernel, long holder, long ticket, @Nullable Hop path) {
-            this(kernel, new Key(holder, ticket), path, new Repair.Answer(holder, ticket));
+        boolean exists() {
+            return !equals(NONE);
         }
     }
 
-    /** What is left of one holder's old path. */
-    private static final class OldPath {
-        final List<Hop> closes = new ArrayList<>();
-        boolean closeExpectsSplice;
-        boolean hasHolder;
-        boolean hasMovingCalls;
+    /**
+     * One who waits for an answer.
+     *
+     * @param path none if its holder can send nothing on it
+     * @param movedPromise none unless its holder has moved since it watched
+     */
+    private record Wait(int kernel, Key watcher, Hop path, long holder, long movedPromise, long ticket) {
+        Wait(int kernel, long holder, long ticket, Hop path) {
+            this(kernel, new Key(holder, ticket), path, holder, Names.NONE, ticket);
+        }
 
-        @Nullable
-        Hop waitingCalls;
+        Repair repair() {
+            return movedPromise == Names.NONE
+                    ? new Repair.Answer(holder, ticket)
+                    : new Repair.Tell(holder, movedPromise, ticket);
+        }
 
-        @Nullable
-        Hop splice;
+        long[] pack() {
+            return new long[] {
+                kernel, watcher.major(), watcher.minor(), path.name, path.home, holder, movedPromise, ticket
+            };
+        }
+
+        static Wait unpack(long[] it) {
+            return new Wait((int) it[0], new Key(it[1], it[2]), new Hop(it[3], (int) it[4]), it[5], it[6], it[7]);
+        }
     }
 
     private static final Key NO_WATCHER = new Key(Long.MAX_VALUE, 0);
 
     private final Set<Integer> abandoned;
-    private final Map<Long, Optional<Hop>> places = new HashMap<>();
-    private final Set<Long> unresolved = new HashSet<>();
-    private final Set<Key> watchers = new HashSet<>();
-    private final List<Wait> waits = new ArrayList<>();
-    private final Map<Long, OldPath> oldPaths = new TreeMap<>();
+    private final PagedKeys places;
+    private final PagedMap<Hop> forwarders;
+    private final PagedKeys unresolved;
+    private final PagedKeys watchers;
+    private final PagedRecords<Wait> waits;
+
+    /** The tickets of the old paths of which some frame or seam is left. The next fields say, by ticket, what is left. */
+    private final PagedKeys oldPaths;
+
+    private final PagedKeys holders;
+    private final PagedKeys movingCalls;
+    private final PagedMap<Hop> waitingCalls;
+    private final PagedMap<Hop> firstCloses;
+    private final PagedKeys closesExpectingSplice;
+    private final PagedKeys splices;
+    private long forwarderCount;
     private boolean hasLostHostWaiting;
     private boolean hasLostCallerWaiting;
 
-    PathSurvey(Set<Integer> abandoned) {
+    PathSurvey(Set<Integer> abandoned, Longs.Pages pages) {
         this.abandoned = abandoned;
+        places = new PagedKeys(pages);
+        forwarders = hops(pages);
+        unresolved = new PagedKeys(pages);
+        watchers = new PagedKeys(pages);
+        waits = new PagedRecords<>(pages, Wait::pack, Wait::unpack);
+        oldPaths = new PagedKeys(pages);
+        holders = new PagedKeys(pages);
+        movingCalls = new PagedKeys(pages);
+        waitingCalls = hops(pages);
+        firstCloses = hops(pages);
+        closesExpectingSplice = new PagedKeys(pages);
+        splices = new PagedKeys(pages);
+    }
+
+    private static PagedMap<Hop> hops(Longs.Pages pages) {
+        return new PagedMap<>(pages, hop -> new long[] {hop.name, hop.home}, it -> new Hop(it[0], (int) it[1]));
     }
 
     void place(int kernel, long promise, Place place) {
-        places.put(promise, Optional.ofNullable(place.next()).map(next -> new Hop(next.name, next.home)));
+        places.add(promise);
+        Handle next = place.next();
+        if (next != null) {
+            forwarders.put(promise, new Hop(next.name, next.home));
+            forwarderCount++;
+        }
         watcher(place.watchers.first());
         if (!place.isResolved()) {
             unresolved.add(promise);
             if (place.cause == Names.NONE && place.halt == null) {
-                waits.add(new Wait(kernel, promise, promise, null));
+                waits.add(new Wait(kernel, promise, promise, Hop.NONE));
             }
         }
     }
@@ -82,17 +128,13 @@ final class PathSurvey {
     void entry(int kernel, long holder, Entry entry) {
         if (entry.isUnresolved() && !entry.isUnwatched()) {
             Handle handle = entry.handle;
-            Hop path = handle.weight == 0 ? null : new Hop(handle.name, handle.home);
+            Hop path = handle.weight == 0 ? Hop.NONE : new Hop(handle.name, handle.home);
             Wait wait = new Wait(kernel, entry.ticket == handle.name ? holder : Names.NONE, entry.ticket, path);
             if (entry.origin != Homes.NOWHERE) {
                 // Its answer goes to the kernel where it watched, and from there by way of its vat's birth kernel.
                 boolean isCutOff = entry.origin != kernel
                         && (abandoned.contains(entry.origin) || abandoned.contains(Names.maker(holder)));
-                wait = new Wait(
-                        kernel,
-                        isCutOff ? NO_WATCHER : wait.watcher,
-                        path,
-                        new Repair.Tell(holder, handle.name, entry.ticket));
+                wait = new Wait(kernel, isCutOff ? NO_WATCHER : wait.watcher, path, holder, handle.name, entry.ticket);
             }
             waits.add(wait);
         }
@@ -100,7 +142,7 @@ final class PathSurvey {
 
     /** Notes that a holder has yet to send its close. */
     void holder(long ticket) {
-        oldPath(ticket).hasHolder = true;
+        holders.add(ticket);
     }
 
     void copy(int kernel, Copy.OfPromise copy) {
@@ -137,22 +179,26 @@ final class PathSurvey {
         switch (frame) {
             case Call call -> {
                 if (!isHeld && call.reply().place() != Names.NONE) {
-                    places.putIfAbsent(call.reply().place(), Optional.empty());
+                    places.add(call.reply().place());
                 }
                 if (call.tag() != null && isHeld && unresolved.contains(call.target())) {
-                    oldPath(call.tag().ticket()).waitingCalls = new Hop(call.target(), kernel);
+                    waitingCalls.put(oldPath(call.tag().ticket()), new Hop(call.target(), kernel));
                 } else if (call.tag() != null) {
-                    oldPath(call.tag().ticket()).hasMovingCalls = true;
+                    movingCalls.add(oldPath(call.tag().ticket()));
                 }
             }
             case Frame.Watch watch -> watcher(watch.watcher());
             case Frame.Resolved resolved -> answer(resolved.holder(), resolved.ticket());
             case Frame.Close close
             when close.reach() != Frame.Reach.WATCH -> {
-                oldPath(close.ticket()).closes.add(new Hop(close.target(), kernel));
-                oldPath(close.ticket()).closeExpectsSplice |= close.reach() != Frame.Reach.SEAM;
+                if (firstCloses.find(close.ticket()).isEmpty()) {
+                    firstCloses.put(oldPath(close.ticket()), new Hop(close.target(), kernel));
+                }
+                if (close.reach() != Frame.Reach.SEAM) {
+                    closesExpectingSplice.add(close.ticket());
+                }
             }
-            case Frame.Splice splice -> oldPath(splice.ticket()).splice = new Hop(splice.target(), kernel);
+            case Frame.Splice splice -> splices.add(oldPath(splice.ticket()));
             default -> {}
         }
     }
@@ -163,56 +209,58 @@ final class PathSurvey {
 
     /** Whether some of a holder's calls on a promise have yet to reach an object. */
     boolean hasCalls(long ticket) {
-        OldPath path = oldPaths.get(ticket);
-        return path != null && (path.hasMovingCalls || path.waitingCalls != null);
+        return movingCalls.contains(ticket) || waitingCalls.find(ticket).isPresent();
     }
 
     boolean willHavePlace(long promise) {
-        return places.containsKey(promise);
+        return places.contains(promise);
     }
 
     /** Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on. */
     boolean finish(Map<Long, LinkSurvey.SeamState> seams, BiConsumer<Integer, Repair> found) {
-        for (Wait wait : waits) {
-            boolean isWatched = watchers.contains(wait.watcher);
-            if (!isWatched || (wait.path != null && endOf(wait.path) == End.LOST_PLACE)) {
-                found.accept(wait.kernel, wait.repair);
-            }
-        }
+        waits.stream()
+                .filter(wait ->
+                        !watchers.contains(wait.watcher) || (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE))
+                .forEach(wait -> found.accept(wait.kernel, wait.repair()));
         seams.keySet().forEach(this::oldPath);
+        Map<Long, Map.Entry<Integer, Repair>> closes = new TreeMap<>();
         boolean mustWait = false;
-        for (Map.Entry<Long, OldPath> path : oldPaths.entrySet()) {
-            mustWait |= close(path.getKey(), path.getValue(), seams.get(path.getKey()), found);
+        for (Iterator<Key> paths = oldPaths.stream().iterator(); paths.hasNext(); ) {
+            long ticket = paths.next().major();
+            mustWait |=
+                    close(ticket, seams.get(ticket), (kernel, close) -> closes.put(ticket, Map.entry(kernel, close)));
         }
+        closes.values().forEach(close -> found.accept(close.getKey(), close.getValue()));
         return mustWait;
     }
 
     /** A close must come behind the path's last call. Returns whether it is too early to send one that is needed. */
-    private boolean close(
-            long ticket, OldPath path, LinkSurvey.@Nullable SeamState seam, BiConsumer<Integer, Repair> found) {
-        boolean isSpliced = path.splice != null || (seam != null && seam.hasSpliced());
+    private boolean close(long ticket, LinkSurvey.@Nullable SeamState seam, BiConsumer<Integer, Repair> found) {
+        boolean isSpliced = splices.contains(ticket) || (seam != null && seam.hasSpliced());
         if (seam != null && seam.isClosed()) {
             if (!isSpliced) {
                 found.accept(seam.kernel(), new Repair.Close(Names.NONE, ticket, false));
             }
             return false;
         }
-        if (path.hasHolder) {
+        if (holders.contains(ticket)) {
             return false;
         }
-        if (!path.closes.isEmpty()) {
-            End end = endOf(path.closes.getFirst());
-            return end == End.LOST_PLACE || (end == End.OBJECT && path.closeExpectsSplice && !isSpliced);
+        Optional<Hop> close = firstCloses.find(ticket);
+        if (close.isPresent()) {
+            End end = endOf(close.get());
+            return end == End.LOST_PLACE || (end == End.OBJECT && closesExpectingSplice.contains(ticket) && !isSpliced);
         }
-        if (path.hasMovingCalls) {
+        if (movingCalls.contains(ticket)) {
             // A close can also end without loss: at a place that a cycle broke after the calls had passed it.
             return !abandoned.isEmpty();
         }
-        if (path.waitingCalls != null) {
-            found.accept(path.waitingCalls.home, new Repair.Close(path.waitingCalls.name, ticket, isSpliced));
+        Optional<Hop> calls = waitingCalls.find(ticket);
+        if (calls.isPresent()) {
+            found.accept(calls.get().home, new Repair.Close(calls.get().name, ticket, isSpliced));
         } else if (seam != null) {
             found.accept(seam.kernel(), new Repair.Close(Names.NONE, ticket, isSpliced));
-        } else if (path.splice != null) {
+        } else if (splices.contains(ticket)) {
             return true;
         }
         return false;
@@ -220,14 +268,14 @@ final class PathSurvey {
 
     private End endOf(Hop start) {
         Hop hop = start;
-        for (int steps = 0; steps <= places.size(); steps++) {
+        for (long steps = 0; steps <= forwarderCount; steps++) {
             if (!Names.isPromise(hop.name)) {
                 return abandoned.contains(hop.home) ? End.LOST_OBJECT : End.OBJECT;
             }
-            Optional<Hop> next = places.get(hop.name);
-            if (next == null) {
+            if (!places.contains(hop.name)) {
                 return End.LOST_PLACE;
             }
+            Optional<Hop> next = forwarders.find(hop.name);
             if (next.isEmpty()) {
                 break;
             }
@@ -236,7 +284,8 @@ final class PathSurvey {
         return End.PLACE;
     }
 
-    private OldPath oldPath(long ticket) {
-        return oldPaths.computeIfAbsent(ticket, _ -> new OldPath());
+    private long oldPath(long ticket) {
+        oldPaths.add(ticket);
+        return ticket;
     }
 }

@@ -2,6 +2,10 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.examine.PagedKeys;
+import dev.vatline.kernel.examine.PagedNumbers;
+import dev.vatline.kernel.examine.PagedRecords;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
@@ -27,6 +31,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,46 +67,46 @@ public final class Survey extends Tally {
             boolean hasLostRequests,
             boolean hasLostCallers) {}
 
-    private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
-
     private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {}
+
+    private static final int NOWHERE = -1;
 
     private final Set<Integer> abandoned;
     private final LinkSurvey links = new LinkSurvey();
     private final PathSurvey paths;
-    private final ResolverSurvey resolvers = new ResolverSurvey();
+    private final ResolverSurvey resolvers;
     private final Map<Integer, Long> lastBatches = new TreeMap<>();
     private final Map<Integer, List<Repair>> repairs = new TreeMap<>();
-    private final Map<Long, Integer> homes = new HashMap<>();
+    private final PagedNumbers homes;
     private final Set<Long> endingVats = new HashSet<>();
-    private final Set<Long> admittedTickets = new HashSet<>();
-    private final Map<Long, Integer> ownedTickets = new TreeMap<>();
-    private final Set<Long> usedTickets = new HashSet<>();
+    private final PagedKeys admittedTickets;
+    private final PagedNumbers ownedTickets;
+    private final PagedKeys usedTickets;
     private final Map<Repair.DropCall, Integer> keptCalls = new LinkedHashMap<>();
 
     /** By result: the kernel of each undone call that waits for a verdict. */
     private final Map<Long, Integer> undecidedCalls = new TreeMap<>();
 
     /** The results whose verdicts survivors owe or have sent. */
-    private final Set<Long> verdicts = new HashSet<>();
+    private final PagedKeys verdicts;
 
     /** By kept call: the kernel whose row or frame will list it or drop it. */
-    private final Map<Long, Integer> namedCalls = new HashMap<>();
+    private final PagedNumbers namedCalls;
 
     /** The kernels that know of a surviving one where a vat has gone, each with that vat. */
     private final Set<Key> pointers = new HashSet<>();
     /** Each connection's whole count, as a charge at the kernel that has it. */
     private final List<Charge> counts = new ArrayList<>();
 
-    /** The charges that are still under way, by vat and connection. */
-    private final Map<Key, List<Charge>> charges = new HashMap<>();
+    /** The bytes of the charges that are still under way, by vat and connection, and then by kernel. */
+    private final Map<Key, Map<Integer, Long>> charges = new HashMap<>();
 
-    private final List<Grip> grips = new ArrayList<>();
+    private final PagedRecords<Grip> grips;
     private final List<Pin> pins = new ArrayList<>();
-    private final List<Grip> routes = new ArrayList<>();
+    private final PagedRecords<Grip> routes;
 
-    /** Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
-    private final List<Handle> loose = new ArrayList<>();
+    /** Each object, with each home that a handle has for it. Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
+    private final PagedKeys loose;
 
     /** What each kernel has been told already, by kernel and object. */
     private final Map<Key, Integer> redirects = new LinkedHashMap<>();
@@ -113,7 +118,7 @@ public final class Survey extends Tally {
     private final Set<Key> changes = new HashSet<>();
 
     /** Each position that something follows, by its home. */
-    private final Set<Key> followed = new HashSet<>();
+    private final PagedKeys followed;
 
     /** The handles of objects that have been let go. Their fences matter only while a relayed call may be left. */
     private final List<Handle> lingering = new ArrayList<>();
@@ -133,9 +138,22 @@ public final class Survey extends Tally {
     /** Whether a frame that was relayed to an abandoned kernel has yet to be stranded. */
     private boolean hasLostRelays;
 
-    public Survey(Set<Integer> abandoned) {
+    /** @param pages for all that it keeps of each promise, object and reference */
+    public Survey(Set<Integer> abandoned, Longs.Pages pages) {
+        super(pages, false);
         this.abandoned = abandoned;
-        paths = new PathSurvey(abandoned);
+        paths = new PathSurvey(abandoned, pages);
+        resolvers = new ResolverSurvey(pages);
+        homes = new PagedNumbers(pages);
+        ownedTickets = new PagedNumbers(pages);
+        namedCalls = new PagedNumbers(pages);
+        admittedTickets = new PagedKeys(pages);
+        usedTickets = new PagedKeys(pages);
+        verdicts = new PagedKeys(pages);
+        followed = new PagedKeys(pages);
+        loose = new PagedKeys(pages);
+        grips = new PagedRecords<>(pages, Grip::pack, Grip::unpack);
+        routes = new PagedRecords<>(pages, Grip::pack, Grip::unpack);
     }
 
     /** Whether a survey reads the rows of a space. What programs have saved is most of a kernel, and is not needed. */
@@ -203,16 +221,19 @@ public final class Survey extends Tally {
     /** Ends the survey. Stranded references are renewed if {@code renews} says so, and always if a host has them. */
     public Findings finish(boolean renews) {
         links.underWay().forEach(this::underWay);
-        routes.forEach(this::redirect);
-        ownedTickets.keySet().removeAll(usedTickets);
-        ownedTickets.forEach((ticket, id) -> add(id, new Repair.Disown(ticket)));
+        routes.stream().forEach(this::redirect);
+        ownedTickets
+                .names()
+                .filter(ticket -> !usedTickets.contains(ticket))
+                .sorted()
+                .forEach(ticket -> add(kernelIn(ownedTickets, ticket), new Repair.Disown(ticket)));
         keptCalls.forEach(this::reviewKept);
-        undecidedCalls.keySet().removeAll(verdicts);
+        undecidedCalls.keySet().removeIf(verdicts::contains);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
-        resolvers.finish(excessWeights(), links, paths, this::add);
+        resolvers.finish(this, links, paths, this::add);
         boolean mustWait = weigh() || hasLateRelays || hasLostRelays;
         mustWait |= paths.finish(links.seams(), this::add);
-        loose.forEach(this::announce);
+        loose.stream().forEach(handle -> announce(handle.major(), (int) handle.minor()));
         for (int id : lastBatches.keySet()) {
             links.abandonedBy(id).forEach((gone, stage) -> {
                 if (stage == Stage.WAITING || (stage == Stage.RELAYS_LEFT && !hasLateRelays)) {
@@ -240,10 +261,9 @@ public final class Survey extends Tally {
                     .filter(position -> !followed.contains(position))
                     .forEach(position -> add(id, new Repair.Forget((int) position.major(), position.minor())));
         }
-        long stranded = 0;
-        for (Grip grip : grips) {
-            stranded += review(grip, renews && !hasLateRelays) ? 1 : 0;
-        }
+        long stranded = grips.stream()
+                .mapToLong(grip -> review(grip, renews && !hasLateRelays) ? 1 : 0)
+                .sum();
         // A vat that moves meanwhile misses its renewal, which only another survey can show.
         boolean hasRenewed =
                 renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
@@ -323,7 +343,7 @@ public final class Survey extends Tally {
         Handle handle = entry.handle;
         if (entry.isUnresolved()) {
             usedTickets.add(entry.ticket);
-        } else if (entry.isUsable() && !abandoned.isEmpty()) {
+        } else if (entry.isUsable() && !abandoned.isEmpty() && Names.kind(handle.name) == Names.Kind.OBJECT) {
             routes.add(new Grip(kernel, key.major(), handle, false));
         }
         if (entry.isUnresolved() && (entry.calls > 0 || entry.inheritance != null)) {
@@ -363,7 +383,7 @@ public final class Survey extends Tally {
 
     private void follow(Handle handle) {
         if (!abandoned.isEmpty()) {
-            loose.add(handle);
+            hinted(handle.name, handle.home);
             resolvers.held(handle);
         }
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
@@ -371,8 +391,8 @@ public final class Survey extends Tally {
 
     /** Notes a home that a handle may yet be turned to. */
     private void hinted(long object, int home) {
-        if (!abandoned.isEmpty()) {
-            loose.add(new Handle(object, home, Fence.NONE, 0));
+        if (!abandoned.isEmpty() && Names.kind(object) == Names.Kind.OBJECT) {
+            loose.add(new Key(object, home));
         }
     }
 
@@ -458,8 +478,8 @@ public final class Survey extends Tally {
     }
 
     private void reviewKept(Repair.DropCall kept, int home) {
-        Integer namer = namedCalls.get(kept.call());
-        if (namer == null) {
+        int namer = kernelIn(namedCalls, kept.call());
+        if (namer == NOWHERE) {
             add(home, kept);
         } else if (namer != home
                 && abandoned.contains(Names.maker(kept.vat()))
@@ -470,17 +490,17 @@ public final class Survey extends Tally {
 
     private void charge(@Nullable Charge charge) {
         if (charge != null) {
-            charges.computeIfAbsent(new Key(charge.vat(), charge.connection()), _ -> new ArrayList<>())
-                    .add(charge);
+            charges.computeIfAbsent(new Key(charge.vat(), charge.connection()), _ -> new TreeMap<>())
+                    .merge(charge.kernel(), charge.bytes(), Long::sum);
         }
     }
 
     /** Gives a connection the credits that are lost, or that would have to follow its vat through an abandoned kernel. */
     private void credit(Charge count) {
-        long due = charges.getOrDefault(new Key(count.vat(), count.connection()), List.of()).stream()
-                .filter(charge -> charge.kernel() == count.kernel()
-                        || !(abandoned.contains(charge.kernel()) || abandoned.contains(Names.maker(charge.vat()))))
-                .mapToLong(Charge::bytes)
+        long due = charges.getOrDefault(new Key(count.vat(), count.connection()), Map.of()).entrySet().stream()
+                .filter(charge -> charge.getKey() == count.kernel()
+                        || !(abandoned.contains(charge.getKey()) || abandoned.contains(Names.maker(count.vat()))))
+                .mapToLong(Map.Entry::getValue)
                 .sum();
         if (count.bytes() > due) {
             add(count.kernel(), new Repair.Credit(count.vat(), count.connection(), count.bytes() - due));
@@ -495,12 +515,15 @@ public final class Survey extends Tally {
      */
     private boolean weigh() {
         boolean mustWait = false;
-        for (Map.Entry<Long, Long> count : excessWeights().entrySet()) {
-            long name = count.getKey();
-            long excess = count.getValue();
+        long[] names = weighedNames()
+                .filter(name -> excessWeight(name) != 0 || addedWeight.containsKey(name))
+                .sorted()
+                .toArray();
+        for (long name : names) {
+            long excess = excessWeight(name);
             long added = addedWeight.getOrDefault(name, 0L);
-            Integer home = homes.get(name);
-            if (home == null) {
+            int home = kernelIn(homes, name);
+            if (home == NOWHERE) {
                 mustWait |= excess != 0 && paths.willHavePlace(name);
             } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(Stage.WAITING))) {
                 long[] after = lastOf(awaited.getOrDefault(name, List.of()));
@@ -531,12 +554,12 @@ public final class Survey extends Tally {
                         || abandoned.contains(Names.maker(vatOf(object, object))));
     }
 
-    private void announce(Handle handle) {
-        Integer home = homes.get(handle.name);
-        if (home != null && isCutOff(handle.name, handle.home)) {
+    private void announce(long object, int oldHome) {
+        int home = kernelIn(homes, object);
+        if (home != NOWHERE && isCutOff(object, oldHome)) {
             for (int id : lastBatches.keySet()) {
-                if (!home.equals(redirects.put(new Key(id, handle.name), home))) {
-                    add(id, new Repair.Redirect(Names.NONE, handle.name, home));
+                if (!Objects.equals(home, redirects.put(new Key(id, object), home))) {
+                    add(id, new Repair.Redirect(Names.NONE, object, home));
                 }
             }
         }
@@ -564,37 +587,40 @@ public final class Survey extends Tally {
     }
 
     private void redirect(Grip grip) {
-        long object = grip.handle.name;
-        if (Names.kind(object) != Names.Kind.OBJECT || Names.isHost(object)) {
+        long object = grip.name();
+        if (Names.isHost(object)) {
             return;
         }
-        Integer home = homes.get(object);
-        if (home != null && isCutOff(object, grip.handle.home)) {
-            add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
-        } else if (home == null && !abandoned.contains(grip.handle.home)) {
+        int home = kernelIn(homes, object);
+        if (home != NOWHERE && isCutOff(object, grip.home())) {
+            add(grip.kernel(), new Repair.Redirect(grip.holder(), object, home));
+        } else if (home == NOWHERE && !abandoned.contains(grip.home())) {
             // It moved and was lost. Its calls now fail where they are made, like any others to an abandoned kernel.
-            add(grip.kernel, new Repair.Redirect(grip.holder, object, Collections.min(abandoned)));
+            add(grip.kernel(), new Repair.Redirect(grip.holder(), object, Collections.min(abandoned)));
         }
     }
 
     /** Returns whether the reference stays broken. */
     private boolean review(Grip grip, boolean renews) {
-        Handle handle = grip.handle;
-        OptionalLong stranded = Arrays.stream(handle.followed())
-                .filter(position -> links.isLostOrStranded(handle.home, position))
+        OptionalLong stranded = Arrays.stream(grip.followed())
+                .filter(position -> links.isLostOrStranded(grip.home(), position))
                 .findFirst();
-        if (!grip.isStranded && stranded.isEmpty()) {
+        if (!grip.isStranded() && stranded.isEmpty()) {
             return false;
         }
-        if (renews || Names.isSystemVat(grip.holder)) {
-            add(grip.kernel, new Repair.Renew(grip.holder, handle.name));
+        if (renews || Names.isSystemVat(grip.holder())) {
+            add(grip.kernel(), new Repair.Renew(grip.holder(), grip.name()));
             return false;
         }
         // One that broke while a relayed call was left could not shed its fence then.
-        if (!grip.isStranded || (stranded.isPresent() && !hasLateRelays)) {
-            add(grip.kernel, new Repair.Strand(grip.holder, handle.name, stranded.getAsLong()));
+        if (!grip.isStranded() || (stranded.isPresent() && !hasLateRelays)) {
+            add(grip.kernel(), new Repair.Strand(grip.holder(), grip.name(), stranded.getAsLong()));
         }
         return true;
+    }
+
+    private static int kernelIn(PagedNumbers kernels, long name) {
+        return (int) kernels.getOrDefault(name, NOWHERE);
     }
 
     private void add(int to, Repair repair) {

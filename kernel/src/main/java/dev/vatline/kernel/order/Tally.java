@@ -2,6 +2,9 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.examine.PagedKeys;
+import dev.vatline.kernel.examine.PagedNumbers;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -17,18 +20,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The sums of a recount, and the protocol's share of them. */
 public sealed class Tally permits Survey {
-    private final Map<Long, Long> counts = new TreeMap<>();
+    private final PagedNumbers counts;
     private final Map<Long, Long> tickets = new TreeMap<>();
     private final Map<Key, Long> mentions = new LinkedHashMap<>();
-    private final Map<Long, Long> vatOfObject = new HashMap<>();
+    private final PagedNumbers vatOfObject;
     private final List<String> problems = new ArrayList<>();
     private final Set<Integer> abandonedKernels = new HashSet<>();
-    private final Set<Long> departed = new HashSet<>();
+    private final PagedKeys departed;
     private final Set<Key> keptEntries = new HashSet<>();
+
+    /** A survey needs only the weights, and keeps none of the sums that serve to find problems. */
+    private final boolean findsProblems;
+
+    public Tally() {
+        this(Longs.Pages.IN_HEAP, true);
+    }
+
+    Tally(Longs.Pages pages, boolean findsProblems) {
+        this.findsProblems = findsProblems;
+        counts = new PagedNumbers(pages);
+        vatOfObject = new PagedNumbers(pages);
+        departed = new PagedKeys(pages);
+    }
 
     public void expectRest(Rows rows) {
         for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING, Space.PACES)) {
@@ -57,13 +75,13 @@ public sealed class Tally permits Survey {
         Map<Long, Long> sharers = new HashMap<>();
         Space.TICKETS.forEach(rows, (key, in) -> {
             Ticket ticket = Ticket.read(in);
-            tickets.merge(key.major(), ticket instanceof Ticket.Room ? 0L : -1L, Long::sum);
+            sum(tickets, key.major(), ticket instanceof Ticket.Room ? 0L : -1L);
             switch (ticket) {
                 case Ticket.Loose loose -> {
                     hold(loose.copy().name(), 1);
-                    sharers.merge(loose.room(), 1L, Long::sum);
+                    sum(sharers, loose.room(), 1L);
                 }
-                case Ticket.Room room -> rooms.put(key.major(), room.loose());
+                case Ticket.Room room -> sum(rooms, key.major(), room.loose());
                 case Ticket.Unwatched(long promise) -> hold(promise, 1);
                 case Ticket.Answered(Answer answer) -> carry(answer.copies());
                 case Ticket.Owned _ -> {}
@@ -80,14 +98,14 @@ public sealed class Tally permits Survey {
 
     public void hold(long name, long weight) {
         if (name != Names.NONE && !Names.isHost(name)) {
-            counts.merge(name, weight, Long::sum);
+            counts.add(name, weight);
         }
     }
 
     /** Counts the mentions in a value, but for those of the object that saves it. */
     public void mention(long holder, long owner, long[] names) {
         for (long name : names) {
-            mentions.merge(new Key(holder, name), name == owner ? 0L : 1L, Long::sum);
+            sum(mentions, new Key(holder, name), name == owner ? 0L : 1L);
         }
     }
 
@@ -117,17 +135,20 @@ public sealed class Tally permits Survey {
         for (Copy copy : copies) {
             switch (copy) {
                 case Copy.OfObject object -> hold(object.name(), object.weight());
-                case Copy.OfPromise promise -> tickets.merge(promise.ticket(), 1L, Long::sum);
+                case Copy.OfPromise promise -> sum(tickets, promise.ticket(), 1L);
                 case Copy.Settled _ -> {}
             }
         }
     }
 
     public List<String> problems() {
-        counts.forEach((name, excess) -> expect(
-                excess == 0 || (!Names.isPromise(name) && mayBeLost(name)),
-                name,
-                "has handles that weigh " + excess + " more than its count"));
+        counts.names()
+                .filter(name -> excessWeight(name) != 0)
+                .sorted()
+                .forEach(name -> expect(
+                        !Names.isPromise(name) && mayBeLost(name),
+                        name,
+                        "has handles that weigh " + excessWeight(name) + " more than its count"));
         tickets.forEach(
                 (ticket, excess) -> expect(excess == 0, ticket, "has " + excess + " more users than ticket rows"));
         mentions.forEach((key, excess) -> expect(
@@ -137,9 +158,13 @@ public sealed class Tally permits Survey {
         return problems;
     }
 
-    /** By how much each name's handles outweigh its count. */
-    Map<Long, Long> excessWeights() {
-        return counts;
+    /** By how much a name's handles outweigh its count. */
+    long excessWeight(long name) {
+        return counts.getOrDefault(name, 0);
+    }
+
+    LongStream weighedNames() {
+        return counts.names();
     }
 
     void count(long name, Export export) {
@@ -172,19 +197,25 @@ public sealed class Tally permits Survey {
                 key.minor(),
                 "stays in a c-list for no reason");
         count(entry.handle);
-        mentions.merge(key, (entry.kept > 0 ? 1 : 0) - entry.mentions, Long::sum);
+        sum(mentions, key, (entry.kept > 0 ? 1 : 0) - entry.mentions);
         if (entry.outcome != null) {
             mention(key.major(), Names.NONE, entry.outcome.references());
         } else if (entry.isUnresolved()
                 && !entry.isUnwatched()
                 && entry.ticket != key.minor()
                 && !abandonedKernels.contains(entry.origin)) {
-            tickets.merge(entry.ticket, 1L, Long::sum);
+            sum(tickets, entry.ticket, 1L);
         }
     }
 
     void count(Handle handle) {
         hold(handle.name, handle.wholeWeight());
+    }
+
+    private <K> void sum(Map<K, Long> sums, K key, long change) {
+        if (findsProblems) {
+            sums.merge(key, change, Long::sum);
+        }
     }
 
     private boolean mayBeLost(long name) {
@@ -194,7 +225,7 @@ public sealed class Tally permits Survey {
     }
 
     private void expect(boolean holds, long name, String otherwise) {
-        if (!holds) {
+        if (findsProblems && !holds) {
             problems.add(Names.show(name) + " " + otherwise);
         }
     }

@@ -6,6 +6,7 @@ import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Applies committed batches to the store of a replica that does not lead, a slice at a time. */
 public final class Applier {
@@ -17,14 +18,17 @@ public final class Applier {
     private final Log log;
     private final ReplicaRows store;
     private final PendingBatches batches;
+    private final BiConsumer<Long, View> cuts;
 
     /** The last entry after which no batch was unfinished. */
     private long appliedIndex;
 
     private long seenIndex;
     private long dueIndex;
+    private long firstCutIndex;
 
-    public Applier(DiskScope scope, Log log, ReplicaRows store, LogTuning tuning) {
+    public Applier(DiskScope scope, Log log, ReplicaRows store, LogTuning tuning, BiConsumer<Long, View> cuts) {
+        this.cuts = cuts;
         this.log = log;
         this.store = store;
         this.batches = new PendingBatches(scope, store, tuning);
@@ -49,6 +53,14 @@ public final class Applier {
         finish();
         appliedIndex = store.rollBack();
         seenIndex = appliedIndex;
+    }
+
+    /** Of the {@link CutMark}s up to an index, only the last can still be wanted. */
+    public void passOverOldCuts(long commitIndex) {
+        firstCutIndex = Math.min(commitIndex, log.lastIndex());
+        while (firstCutIndex > appliedIndex && !CutMark.mayBe(log.entry(firstCutIndex))) {
+            firstCutIndex--;
+        }
     }
 
     /** Ends the gathering of the entries up to an index, which has committed. */
@@ -99,5 +111,13 @@ public final class Applier {
         }
         batches.add(parts);
         appliedIndex = seenIndex;
+        if (parts.size() == 1 && seenIndex >= firstCutIndex) {
+            CutMark.in(log.entry(seenIndex)).ifPresent(this::takeView);
+        }
+    }
+
+    private void takeView(long cut) {
+        finish();
+        cuts.accept(cut, store.view());
     }
 }

@@ -52,6 +52,11 @@ public final class View {
         });
     }
 
+    /** Whether its replica has stopped, so that it cannot be read. */
+    public boolean isLost() {
+        return scope.hasEnded();
+    }
+
     public void close() {
         isClosed = true;
         // A scope that has ended closes the cursor itself, on another thread.

@@ -134,6 +134,10 @@ public final class AdminClient implements Administration {
         return new AdminLine(loop, dialer, address, token, "its connection was lost: ");
     }
 
+    public AdminLines lines() {
+        return new AdminLines(loop, this::open);
+    }
+
     private AdminLine dial(Address address) {
         return new AdminLine(loop, dialer, address, token, "cannot reach " + address + ": ");
     }

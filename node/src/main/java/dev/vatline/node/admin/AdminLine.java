@@ -64,21 +64,9 @@ public final class AdminLine {
         return reply;
     }
 
-    /** Makes a request at intervals for as long as the line lasts, and ignores the replies. */
-    public void repeat(AdminRequest request, long intervalNanos) {
-        loop.execute(() -> loop.schedule(intervalNanos, () -> {
-            if (ending == null) {
-                var _ = ask(request);
-                repeat(request, intervalNanos);
-            }
-        }));
-    }
-
-    /** Sends a last request and closes, without waiting for its reply. */
-    public CompletableFuture<AdminReply> closeWith(AdminRequest request) {
-        CompletableFuture<AdminReply> reply = ask(request);
+    /** Closes once what was asked has been sent, without waiting for replies. */
+    void close() {
         loop.execute(() -> end("the connection was closed"));
-        return reply;
     }
 
     /** Makes the only request, and waits for as long as the node answers pings. The line closes after {@code then}. */

@@ -97,7 +97,7 @@ public sealed interface AdminRequest {
     /** Is done only by a leader that has this version of the map, and so has abandoned what that has. */
     record MakeRepairs(int kernel, long mapVersion, Repair.Batch batch) implements Change {}
 
-    /** One step of a backup. It must be sent to the node that leads the kernel, and is not passed on. */
+    /** One step of a backup. It is not passed on. The cut is made by the kernel's leader, and kept by all its replicas. */
     record Copy(int kernel, long backup, Step step) implements AdminRequest {
         /** Each of the first three must be done by all kernels before any is asked for the next. */
         public enum Step {
@@ -157,6 +157,12 @@ public sealed interface AdminRequest {
 
     /** Has a kernel store copies of the keepers' entries. It is safe to repeat. Only a node can send this. */
     record KeepMapEntries(int kernel, List<AuditEntry> entries) implements AdminRequest {}
+
+    /** Gets the {@link AdminReply.Part} after so many rows of a confirmed cut, from any replica. It is not passed on, and needs version 5. */
+    record ResumeCopy(int kernel, long backup, long rowsBefore) implements AdminRequest {}
+
+    /** As {@link ResumeCopy}, for {@link AdminReply.Scanned}. It is passed on, and the replica on this node answers. */
+    record ResumeScan(int kernel, int node, long search, long rowsBefore) implements AdminRequest {}
 
     default byte[] encode() {
         return Records.write(AdminRequest.class, this, new Encoder()).finish();

@@ -84,6 +84,7 @@ public final class AdminRouter {
             case AdminRequest.Status _ -> askStatus(everyone(), reply);
             case AdminRequest.Decide decide -> askGroup(new Signed(who, decide), decide.kernel(), reply);
             case AdminRequest.Scan scan -> askGroup(request, scan.kernel(), reply);
+            case AdminRequest.ResumeScan scan -> resume(scan, reply);
             case AdminRequest.Collect collect -> askGroup(request, collect.kernel(), reply);
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
@@ -97,7 +98,8 @@ public final class AdminRouter {
                                 .filter(node -> deny.nodes().contains(self.nameOf(node)))
                                 .toList(),
                         answers -> reply.accept(AdminReply.Denied.merge(answers)));
-            case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
+            case AdminRequest.Copy _, AdminRequest.ResumeCopy _ ->
+                reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, who, reply);
             case AdminRequest.Propose _,
                     Signed _,
@@ -267,6 +269,20 @@ public final class AdminRouter {
         } else {
             ask(request, seat.holders(), answers -> reply.accept(best(answers, group)));
         }
+    }
+
+    /** The replica that answers may have moved away. The present ones hear that their cuts are still wanted. */
+    private void resume(AdminRequest.ResumeScan scan, Consumer<AdminReply> reply) {
+        if (self.charter().clusterVersion() < Versions.SECOND) {
+            reply.accept(new AdminReply.Refused("a search cannot be resumed at this cluster version"));
+            return;
+        }
+        Seat seat = self.charter().seat(scan.kernel());
+        List<Integer> nodes = everyone().stream()
+                .filter(node ->
+                        node == scan.node() || (seat != null && seat.holders().contains(node)))
+                .toList();
+        ask(scan, nodes, answers -> reply.accept(best(answers, scan.kernel())));
     }
 
     private void askStatus(List<Integer> nodes, Consumer<? super AdminReply.Reports> then) {

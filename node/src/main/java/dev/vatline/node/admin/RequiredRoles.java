@@ -12,6 +12,7 @@ public final class RequiredRoles {
             case AdminRequest.Status _,
                     AdminRequest.Examine _,
                     AdminRequest.Scan _,
+                    AdminRequest.ResumeScan _,
                     AdminRequest.ReadCharter _,
                     AdminRequest.ReadEntries _,
                     AdminRequest.ReadCopies _,
@@ -23,8 +24,11 @@ public final class RequiredRoles {
                     AdminRequest.Sample _,
                     AdminRequest.Sound _,
                     AdminRequest.Echo _ -> Role.OBSERVE;
-            case AdminRequest.Decide _, AdminRequest.Break _, AdminRequest.Copy _, AdminRequest.OverrideGate _ ->
-                Role.OPERATE;
+            case AdminRequest.Decide _,
+                    AdminRequest.Break _,
+                    AdminRequest.Copy _,
+                    AdminRequest.ResumeCopy _,
+                    AdminRequest.OverrideGate _ -> Role.OPERATE;
             case AdminRequest.Amend(Amendment amendment) -> of(amendment);
             default -> Role.ADMINISTER;
         };

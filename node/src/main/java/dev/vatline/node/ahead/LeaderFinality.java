@@ -262,6 +262,14 @@ final class LeaderFinality implements Leadership {
         return log.view();
     }
 
+    /** A batch that must wait will have later writes too, so the log has no place for this cut. */
+    @Override
+    public void markCut(long cut) {
+        if (!mustWait()) {
+            log.markCut(cut);
+        }
+    }
+
     /** The followers in other regions that keep up. */
     private List<Integer> releasers() {
         List<Integer> releasers = new ArrayList<>(2);

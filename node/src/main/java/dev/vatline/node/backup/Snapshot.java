@@ -1,6 +1,7 @@
 package dev.vatline.node.backup;
 
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminLines;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
@@ -21,16 +22,20 @@ final class Snapshot {
     private static final int MOST_ATTEMPTS = 5;
 
     /** Takes the rows of one attempt. The parts of several kernels are mixed. */
-    interface Reader<T> {
+    interface Reader<T> extends AutoCloseable {
 
         void add(int kernel, AdminReply.Part part);
 
         void finish(int kernel);
 
         T finish();
+
+        @Override
+        default void close() {}
     }
 
     private final AdminClient admin;
+    private final AdminLines lines;
     private final Waiter waiter;
     private final long id;
     private final Step preparation;
@@ -38,13 +43,14 @@ final class Snapshot {
 
     private Snapshot(AdminClient admin, Waiter waiter, long id, Step preparation) {
         this.admin = admin;
+        lines = admin.lines();
         this.waiter = waiter;
         this.id = id;
         this.preparation = preparation;
     }
 
     /**
-     * A cut does not outlive a leader, so if one changes it starts again, with a new reader.
+     * It starts again, with a new reader, if a leader changes before the cut is confirmed or all of a kernel's replicas lose it.
      *
      * @param preparation the first step, which says whether clients wait for the cut
      * @param undo runs after each attempt that fails
@@ -85,9 +91,12 @@ final class Snapshot {
     private <T> T take(AdminReply.Reports reports, BiFunction<Long, Charter, Reader<T>> readers) {
         try {
             findLeaders(reports);
-            return copy(sources, waiter, readers.apply(id, cut()));
+            try (Reader<T> reader = readers.apply(id, cut())) {
+                return copy(sources, waiter, reader);
+            }
         } finally {
-            sources.stream().map(Source::end).toList().forEach(waiter::await);
+            sources.forEach(Source::end);
+            waiter.await(lines.close());
         }
     }
 
@@ -113,26 +122,26 @@ final class Snapshot {
             if (lead == null) {
                 throw new BackupException("kernel " + seat.kernel() + " has no leader; see `vatline status`");
             }
-            sources.add(new Source(admin, id, seat.kernel(), reports.map().node(lead.node())));
+            sources.add(new Source(lines, id, seat.kernel(), lead.node(), reports));
         }
     }
 
     /** Reads sources that are ready to be read. */
     static <T> T copy(List<Source> sources, Waiter waiter, Reader<T> reader) {
         QuestionQueue queue = new QuestionQueue(waiter::await, KERNELS_AT_ONCE);
-        sources.forEach(source -> queue.add(() -> source.ask(Step.READ), reply -> read(source, reply, queue, reader)));
+        sources.forEach(source -> queue.add(source::askForPart, reply -> read(source, reply, waiter, queue, reader)));
         queue.run();
         return reader.finish();
     }
 
     /** Each kernel's next part is on its way while the last is read. */
-    private static void read(Source source, AdminReply reply, QuestionQueue queue, Reader<?> reader) {
-        AdminReply.Part part = source.expect(reply, AdminReply.Part.class);
+    private static void read(Source source, AdminReply reply, Waiter waiter, QuestionQueue queue, Reader<?> reader) {
+        AdminReply.Part part = source.takePart(reply, waiter);
         if (part.rows().isEmpty()) {
             reader.finish(source.kernel);
-            queue.followUp(source.end(), _ -> {});
+            source.end();
         } else {
-            queue.followUp(source.ask(Step.READ), next -> read(source, next, queue, reader));
+            queue.followUp(source.askForPart(), next -> read(source, next, waiter, queue, reader));
             reader.add(source.kernel, part);
         }
     }

@@ -1,6 +1,7 @@
 package dev.vatline.node.backup;
 
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminLines;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
@@ -30,14 +31,17 @@ public final class StoppedCopy {
     public static Manifest take(AdminClient admin, Waiter waiter, int kernel, Path path, long random, Instant now) {
         BackupFolder folder = BackupFolder.create(path, BackupFolder.STOPPED_MANIFEST);
         long id = new SplittableRandom(random).nextLong(Capture.NONE + 1, Long.MAX_VALUE);
+        AdminLines lines = admin.lines();
         try {
             AdminReply.Reports reports = Snapshot.status(admin, waiter);
             Charter charter = Snapshot.charter(admin, waiter);
-            Source source = new Source(admin, id, kernel, reports.map().node(leaderOf(kernel, reports)));
+            Source source = new Source(lines, id, kernel, leaderOf(kernel, reports), reports);
             return copy(source, waiter, new Backup(id, charter, List::of, folder, now, (_, _, _) -> {}));
         } catch (BackupException | UncheckedIOException e) {
             folder.discard();
             throw new BackupException("no copy was made: " + e.getMessage());
+        } finally {
+            waiter.await(lines.close());
         }
     }
 
@@ -57,7 +61,7 @@ public final class StoppedCopy {
             source.expect(waiter.await(source.ask(Step.OPEN_STOPPED)), AdminReply.Done.class);
             return Snapshot.copy(List.of(source), waiter, writer);
         } finally {
-            waiter.await(source.end());
+            source.end();
         }
     }
 }

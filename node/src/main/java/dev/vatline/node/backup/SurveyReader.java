@@ -1,15 +1,13 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Rows;
 import dev.vatline.kernel.Surveyor;
 import dev.vatline.kernel.order.Survey;
-import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.admin.AdminReply;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. */
+/** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. Those and the survey overflow to temporary files. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     /** Ends a survey that has met a move. A later one may succeed. */
@@ -21,12 +19,16 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         }
     }
 
+    private static final long HEAP_BYTES = 2 << 20;
+    private static final long HEAP_BYTES_PER_KERNEL = 1 << 20;
+
+    private final SurveyPages pages = new SurveyPages(HEAP_BYTES);
     private final Surveyor surveyor;
     private final boolean renews;
-    private final Map<Integer, Rows> unfinished = new HashMap<>();
+    private final Map<Integer, PagedRows> unfinished = new HashMap<>();
 
     SurveyReader(Set<Integer> abandoned, boolean renews) {
-        surveyor = new Surveyor(abandoned);
+        surveyor = new Surveyor(abandoned, pages);
         this.renews = renews;
     }
 
@@ -34,7 +36,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     public void add(int kernel, AdminReply.Part part) {
         part.rows().stream()
                 .filter(row -> Survey.needs(row.key()[0]))
-                .forEach(row -> rows(kernel).put(row.key(), row.value()));
+                .forEach(row -> rows(kernel).insert(row.key(), row.value()));
     }
 
     @Override
@@ -45,6 +47,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         if (!surveyor.read(kernel, rows(kernel))) {
             throw new BackupException("kernel " + kernel + " has not abandoned the same kernels as the others");
         }
+        rows(kernel).close();
         unfinished.remove(kernel);
     }
 
@@ -53,7 +56,13 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         return surveyor.finish(renews);
     }
 
-    private Rows rows(int kernel) {
-        return unfinished.computeIfAbsent(kernel, _ -> new OfflineRows(null));
+    @Override
+    public void close() {
+        unfinished.values().forEach(PagedRows::close);
+        pages.close();
+    }
+
+    private PagedRows rows(int kernel) {
+        return unfinished.computeIfAbsent(kernel, _ -> new PagedRows(new SurveyPages(HEAP_BYTES_PER_KERNEL)));
     }
 }

@@ -24,6 +24,11 @@ final class GraphCut implements AutoCloseable {
     private final long id;
     private final Map<Integer, Integer> terms;
     private final Map<Integer, Long> partsRead = new HashMap<>();
+    private final Map<Integer, Long> rowsRead = new HashMap<>();
+
+    /** By kernel: the node that it is read from, once its leader has failed to give a part. */
+    private final Map<Integer, Integer> standIns = new HashMap<>();
+
     final GraphPages pages;
     final ObjectGraph graph;
     final WaitGraph waits;
@@ -42,7 +47,7 @@ final class GraphCut implements AutoCloseable {
         pages.close();
     }
 
-    /** Throws {@link IllegalStateException} unless every kernel took part. If a leader changes, it starts again. */
+    /** Throws {@link IllegalStateException} unless every kernel took part. If a leader changes and the cut is lost, it starts again. */
     static GraphCut read(Probe probe, Cycles.Search search) {
         SplittableRandom ids = new SplittableRandom(search.random());
         Map<Integer, Integer> terms = probe.currentTerms();
@@ -87,7 +92,10 @@ final class GraphCut implements AutoCloseable {
     }
 
     private void ask(int kernel, Step step, QuestionQueue queue) {
-        var request = new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step);
+        Integer standIn = step == Step.READ ? standIns.get(kernel) : null;
+        AdminRequest request = standIn == null
+                ? new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step)
+                : resumption(kernel, standIn);
         queue.add(() -> probe.askLater(kernel, request), reply -> {
             if (step == Step.READ && take(kernel, reply)) {
                 ask(kernel, step, queue);
@@ -110,7 +118,7 @@ final class GraphCut implements AutoCloseable {
     }
 
     private boolean take(int kernel, AdminReply reply) {
-        AdminReply.Scanned part = expect(kernel, reply);
+        AdminReply.Scanned part = expect(kernel, isNext(kernel, reply) ? reply : resume(kernel, reply));
         // A question whose answer was lost is asked again, and then gets the part after it.
         if (part.number() != partsRead.merge(kernel, 1L, Long::sum)) {
             throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
@@ -119,8 +127,29 @@ final class GraphCut implements AutoCloseable {
             graph.add(kernel, fact);
             waits.add(kernel, fact);
         }
+        rowsRead.merge(kernel, (long) part.rows(), Long::sum);
         probe.noteRows(part.rows());
         return part.rows() > 0;
+    }
+
+    private boolean isNext(int kernel, AdminReply reply) {
+        return reply instanceof AdminReply.Scanned part && part.number() == partsRead.getOrDefault(kernel, 0L) + 1;
+    }
+
+    /** Gets the next part from any replica that has the cut, or else returns the failure. */
+    private AdminReply resume(int kernel, AdminReply failure) {
+        for (int node : probe.keepersOfCut(kernel)) {
+            AdminReply reply = probe.await(probe.askLater(kernel, resumption(kernel, node)));
+            if (isNext(kernel, reply)) {
+                standIns.put(kernel, node);
+                return reply;
+            }
+        }
+        return failure;
+    }
+
+    private AdminRequest resumption(int kernel, int node) {
+        return new AdminRequest.ResumeScan(kernel, node, id, rowsRead.getOrDefault(kernel, 0L));
     }
 
     private static AdminReply.Scanned expect(int kernel, AdminReply reply) {

@@ -15,8 +15,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The memory of one search: a share of the heap, and then a mapped file, which has no name and so cannot outlast the process. */
-final class GraphPages implements Longs.Pages, AutoCloseable {
+/** The memory of one search or survey: a share of the heap, and then a mapped file, which has no name and so cannot outlast the process. */
+public final class GraphPages implements Longs.Pages, AutoCloseable {
     private static final int PAGE_BYTES = Longs.PAGE_LONGS * Long.BYTES;
     private static final int MAPPED_BYTES = 4 << 20;
 
@@ -26,7 +26,7 @@ final class GraphPages implements Longs.Pages, AutoCloseable {
     private @Nullable FileChannel file;
     private ByteBuffer mapped = ByteBuffer.allocate(0);
 
-    GraphPages(long heapBytes, Path folder) {
+    public GraphPages(long heapBytes, Path folder) {
         heapBytesLeft = heapBytes;
         this.folder = folder;
     }

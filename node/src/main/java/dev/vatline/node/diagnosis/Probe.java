@@ -1,6 +1,7 @@
 package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
@@ -357,6 +358,17 @@ public final class Probe {
 
     CompletableFuture<AdminReply> askLater(int kernel, AdminRequest request) {
         return route(kernel).ask(request, AdminClient.ELECTION_PATIENCE);
+    }
+
+    AdminReply await(CompletableFuture<AdminReply> reply) {
+        return waiter.await(reply);
+    }
+
+    /** The nodes at which the reading of a kernel's cut can be resumed. Its usual leader, which has just failed, is last. */
+    List<Integer> keepersOfCut(int kernel) {
+        return reports.clusterVersion() >= Versions.SECOND
+                ? holders(kernel).toList().reversed()
+                : List.of();
     }
 
     QuestionQueue queue(int atOnce) {

@@ -12,10 +12,12 @@ import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.raft.Fitness;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.View;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.ahead.RunAhead;
 import dev.vatline.node.backup.Capture;
+import dev.vatline.node.backup.CutKeeper;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
@@ -74,6 +76,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     final int group;
+    final CutKeeper cuts;
 
     private final Loop loop;
     private final Self node;
@@ -135,7 +138,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         this.leaders = leaders;
         this.recorders = recorders;
         this.reopen = reopen;
-        capture = new Capture(loop);
+        cuts = new CutKeeper(loop);
+        capture = new Capture(loop, cuts);
         clearance = new Clearance(leaders.pasts());
         history = new HistoryCheck(group, leaders.pasts(), clearance);
         self = node.id();
@@ -438,9 +442,17 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         replica.handOver(then);
     }
 
-    void close(Runnable then) {
+    /** Serves no more, and leaves the files open. */
+    void withdraw() {
         isClosed = true;
         deposed();
+    }
+
+    void close(Runnable then) {
+        if (!isClosed) {
+            withdraw();
+        }
+        cuts.end();
         replica.close(then);
     }
 
@@ -533,6 +545,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private void startKernel(Leadership finality, GroupMigrator migrator) {
         KernelDriver opened = leaders.startKernel(group, finality, loop, this, recorders.get());
         driver = opened;
+        capture.lead(finality);
         driver.tell(kernel ->
                 kernel.lead(term, last -> Replica.isOverrideBetween(last, term), clearance::isRestartedSince));
         tellOfGone();
@@ -611,6 +624,15 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     @Override
     public boolean delegate(Output.ForKernel packet) {
         return ahead.sendAhead(capture.stamp(), packet);
+    }
+
+    @Override
+    public void cut(long cut, View rows) {
+        if (isClosed) {
+            rows.close();
+        } else {
+            cuts.offer(cut, rows);
+        }
     }
 
     @Override
@@ -702,7 +724,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             migration = null;
         }
         servingMigration = null;
-        capture.end();
+        capture.stopLeading();
         KernelDriver stopped = driver;
         driver = null;
         if (stopped != null) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.replica;
 
+import dev.vatline.node.backup.CutKeeper;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
@@ -40,6 +41,12 @@ public final class Replicas {
     /** Groups whose files are still being closed, and so cannot be opened again yet. */
     private final Set<Integer> closing = new HashSet<>();
 
+    /** Those of them that have moved away. Their files stay open while a backup reads them. */
+    private final Map<Integer, CutKeeper> parting = new TreeMap<>();
+
+    /** Those that are to be deleted then. */
+    private final Set<Integer> doomed = new HashSet<>();
+
     private boolean isStopping;
     private @Nullable Runnable whenClosed;
 
@@ -60,6 +67,11 @@ public final class Replicas {
 
     public @Nullable ReplicaHost get(int group) {
         return hosts.get(group);
+    }
+
+    public @Nullable CutKeeper cutsOf(int group) {
+        ReplicaHost host = hosts.get(group);
+        return host == null ? parting.get(group) : host.cuts;
     }
 
     public List<ReplicaHost> all() {
@@ -98,9 +110,10 @@ public final class Replicas {
         }
         for (ReplicaHost host : all()) {
             if (!isOurs(self.charter().seat(host.group))) {
-                retire(host, ReplicaHost::close);
+                retire(host, this::part);
             }
         }
+        endCuts(group -> isOurs(self.charter().seat(group)));
         Charter charter = self.charter();
         Set<Integer> removed = charter.map().nodes().stream()
                 .filter(member -> member.standing() == ClusterMap.Standing.REMOVED)
@@ -127,6 +140,9 @@ public final class Replicas {
 
     /** Deletes the files of a replica that has moved away. Those of an abandoned kernel may be all that is left of it. */
     public void discard(int group) {
+        if (parting.containsKey(group)) {
+            doomed.add(group);
+        }
         Seat seat = self.charter().seat(group);
         if (!isStopping
                 && self.id() != ClusterMap.NOBODY
@@ -154,11 +170,29 @@ public final class Replicas {
     public void close(Runnable then) {
         isStopping = true;
         all().forEach(host -> retire(host, ReplicaHost::close));
+        endCuts(_ -> true);
         if (closing.isEmpty()) {
             then.run();
         } else {
             whenClosed = then;
         }
+    }
+
+    private void part(ReplicaHost host, Runnable then) {
+        host.withdraw();
+        parting.put(host.group, host.cuts);
+        host.cuts.whenUnwanted(() -> {
+            parting.remove(host.group);
+            host.close(then);
+        });
+    }
+
+    private void endCuts(IntPredicate isDue) {
+        new TreeMap<>(parting).forEach((group, cuts) -> {
+            if (isDue.test(group)) {
+                cuts.end();
+            }
+        });
     }
 
     private void retire(ReplicaHost host, BiConsumer<ReplicaHost, Runnable> how) {
@@ -169,6 +203,9 @@ public final class Replicas {
                 () -> loop.execute(() -> {
                     closing.remove(host.group);
                     followCharter();
+                    if (doomed.remove(host.group)) {
+                        discard(host.group);
+                    }
                     if (whenClosed != null && closing.isEmpty()) {
                         whenClosed.run();
                     }

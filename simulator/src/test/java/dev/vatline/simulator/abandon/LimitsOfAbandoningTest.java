@@ -84,7 +84,6 @@ class LimitsOfAbandoningTest {
 
     /** At this rate three million would take 2 GiB. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aSurveyNeedsLittleMemoryForEachWaitingPromise() {
         int promises = 20_000;
         Hoard hoard = site.client.create(

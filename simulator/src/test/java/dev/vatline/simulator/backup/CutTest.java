@@ -42,7 +42,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup that is taken among payments and faults either fails, or restores with all the money. */
 class CutTest {
@@ -197,7 +196,6 @@ class CutTest {
 
     /** In a large cluster, some leader changes during any long copy. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aBackupEndsThoughSomeLeaderChangesDuringEveryAttempt() {
         World world = World.plan().regions("east").start();
         Backup.Progress churn = (done, kernels, _) -> {
