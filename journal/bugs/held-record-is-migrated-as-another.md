@@ -6,7 +6,7 @@ Found by: an independent test of the fixes for [records without their types](../
 
 **Cause.** Plain data kept a form's number, but not whose form that was.
 
-**Fix.** A call to a method that takes plain data, or is generic, lists hashes of its records' simple names after the end of the value, beside the dates. Plain data keeps its hash, and is written as a map again, as 0.4.0 wrote it.
+**Fix.** A call to a method that takes plain data, or is generic, lists hashes of its records' simple names after the end of the value, beside the dates. Plain data keeps its hash, even in a field that the running version lacks, and is written as a map again, as 0.4.0 wrote it.
 Only a class that has or had that name migrates it, also when JavaScript passes it on. Any other reads it as a map, and refuses it if it could be one of its own other forms.
 
 That refusal cannot be an answer. A client's class need not have the program's name, so `Quote(500)` may be a quote in cents, or an old client's `Money` in euros. The bytes are the same.

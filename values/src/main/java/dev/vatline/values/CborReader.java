@@ -179,6 +179,10 @@ final class CborReader {
         return dates;
     }
 
+    boolean isMap() {
+        return token == ItemKind.FIELDS && isCounted();
+    }
+
     static int lengthOfItem(byte[] bytes) {
         CborReader value = new CborReader(bytes);
         value.next();

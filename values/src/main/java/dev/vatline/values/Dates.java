@@ -69,7 +69,23 @@ final class Dates {
         }
     }
 
-    void write(CborWriter out) {
+    /** Notes for a copy of the map that has just started what is known of the original. */
+    void noteAsIn(Dates original, CborReader map, int offset) {
+        note(offset, original.at(map.start()));
+        if (!writers.isEmpty() || !original.writers.isEmpty()) {
+            int group = Writers.group(map.fieldNames());
+            writers.note(offset, group, original.writers.at(map.start(), group));
+        }
+    }
+
+    void appendTo(CborWriter out) {
+        if (!fromOffset.isEmpty() || !writers.isEmpty()) {
+            write(out);
+            out.single(Cbor.DATES_MARK);
+        }
+    }
+
+    private void write(CborWriter out) {
         out.head(Cbor.LIST, 3L * (fromOffset.size() + writers.count()));
         writers.write(out);
         fromOffset.forEach((offset, date) -> {

@@ -110,10 +110,18 @@ public final class ValueReader {
         CborWriter out = new CborWriter();
         NameIndex names = new NameIndex();
         Map<Integer, SharedValues.Group> places = new HashMap<>();
-        in.copy(out, _ -> names.add(name()), offset -> groupAt(offset) != null, offset -> {
-            places.put(out.size(), Objects.requireNonNull(groupAt(offset)));
+        Dates carried = new Dates();
+        in.copy(out, _ -> names.add(name()), offset -> groupAt(offset) != null || in.isMap(), offset -> {
+            if (in.isMap()) {
+                carried.noteAsIn(dates(), in, out.size());
+            }
+            SharedValues.Group group = groupAt(offset);
+            if (group != null) {
+                places.put(out.size(), group);
+            }
             return false;
         });
+        carried.appendTo(out);
         return new Unknown(name, new Value(out.finish(), names.finish()), places);
     }
 

@@ -23,7 +23,6 @@ import java.util.EnumSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -84,8 +83,7 @@ public final class ValueWriter {
     /** The writer must not be used after this. */
     public Value finish() {
         if (dates != null) {
-            dates.write(out);
-            out.single(Cbor.DATES_MARK);
+            dates.appendTo(out);
         }
         Value value = new Value(out.finish(), references == null ? Value.EMPTY.references() : references.finish());
         spare[0] = out;
@@ -176,17 +174,22 @@ public final class ValueWriter {
 
     public void field(Unknown field) {
         out.text(field.name());
-        if (dates != null) {
-            dates.note(out.size(), Dates.Span.ANY);
-            dates.writers.endAt(out.size());
-        }
         CborReader in = new CborReader(field.value().bytes());
+        Dates carried = Dates.of(in);
         in.next();
         in.copy(
                 out,
                 index -> indexOf(field.value().references()[(int) index]),
-                field.shared()::containsKey,
-                offset -> writeShared(Objects.requireNonNull(field.shared().get(offset))));
+                offset -> field.shared().containsKey(offset) || in.isMap(),
+                offset -> {
+                    SharedValues.Group group = field.shared().get(offset);
+                    boolean isReplaced = group != null && writeShared(group);
+                    if (!isReplaced && in.isMap()) {
+                        dates = dates == null ? new Dates() : dates;
+                        dates.noteAsIn(carried, in, out.size());
+                    }
+                    return isReplaced;
+                });
         if (kept != null && use == KeptComponents.Use.SAVED && !field.shared().isEmpty()) {
             kept.follow(field);
         }

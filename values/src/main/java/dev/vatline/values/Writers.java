@@ -74,11 +74,6 @@ final class Writers {
         }
     }
 
-    /** Says that nothing is known of what follows. */
-    void endAt(int offset) {
-        byGroup.keySet().forEach(group -> note(offset, group, NONE));
-    }
-
     /** Each note is three numbers, like a date. The second is negative, as no date's is. */
     void write(CborWriter out) {
         byGroup.forEach((group, notes) -> notes.forEach((offset, writer) -> {

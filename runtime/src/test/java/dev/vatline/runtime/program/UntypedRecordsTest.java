@@ -162,6 +162,17 @@ class UntypedRecordsTest {
         assertThatThrownBy(() -> show(kept.get(2))).hasMessageContaining("lacks the component \"fee\"");
     }
 
+    @Test
+    void plainDataKeepsItsClassAndItsDateInAFieldThatAVersionLacks() {
+        bench.ask(object, "keep", List.of(new Money(5), json(99, 6)));
+        switchAt(100, EUROS.replace("item", "other"));
+        bench.ask(object, "keep", new Quote(7));
+        switchAt(200, CENTS);
+
+        assertThat(bench.ask(object, "show", bench.ask(object, "kept")))
+                .isEqualTo("[Money[amount=500], Money[amount=600]]");
+    }
+
     record Offer(Quote quote, Money sum) {}
 
     @Test
