@@ -10,4 +10,4 @@ Found by: the timed random runs, once they no longer treated a confirmation of t
 
 **Cost.** A node that uses the time steadily asks every two seconds, not every three.
 
-**Test.** `RandomRunsTest.noCallBetweenVatsWaitsForTheTimeToBeConfirmed`.
+**Test.** `RandomRunsTest.noCallBetweenVatsWaitsForTheTimeToBeConfirmed`. It first failed for one seed in fifty, where a trace showed a later packet of the client just before the wait. The manual allows that wait, and now the test does.

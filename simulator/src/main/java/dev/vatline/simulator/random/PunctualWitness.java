@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.TimeWitness;
 import dev.vatline.simulator.World;
 import java.time.Duration;
@@ -27,6 +28,14 @@ final class PunctualWitness {
     void programsStart(World started) {
         world = started;
         doubtedUntilNanos = started.nowNanos() + DOUBT.toNanos();
+    }
+
+    /** Any packet of a client is outside input, even one that only acknowledges or lets go. */
+    Kernel hearingClients(Kernel kernel) {
+        return Interposed.around(Kernel.class, kernel, "receiveFromClient", arguments -> {
+            doubtedUntilNanos = world == null ? 0 : world.nowNanos() + DOUBT.toNanos();
+            return arguments;
+        });
     }
 
     TimeWitness around(TimeWitness real) {

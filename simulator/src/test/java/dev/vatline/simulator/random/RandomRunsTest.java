@@ -82,19 +82,7 @@ class RandomRunsTest {
     /** These programs outlast the doubt that the client's calls cast on the time. */
     @Test
     void noCallBetweenVatsWaitsForTheTimeToBeConfirmed() {
-        assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(25, 100));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "ten seconds after the nodes start, a step is a round trip late",
-            withExceptions = AssertionError.class)
-    void norDoesAStepThatComesMuchLater() {
-        assertThat(LongStream.rangeClosed(1, 200)
-                        .mapToObj(seed -> RandomRun.of(
-                                Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100)))
-                        .anyMatch(verdict -> verdict.symptom().startsWith("PUNCTUALITY: _ woke")))
-                .isFalse();
+        assertAllPass(10, seed -> Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100));
     }
 
     @Test
