@@ -132,7 +132,7 @@ class RecordsTest {
         return switch (type.getSimpleName()) {
             case "int", "Integer" -> List.of(number);
             case "long", "Long" -> List.of((long) number);
-            case "boolean" -> List.of(number % 2 == 0);
+            case "boolean", "Boolean" -> List.of(number % 2 == 0);
             case "String" -> List.of("text " + number);
             case "byte[]" -> List.of(new byte[] {(byte) number});
             case "long[]" -> List.of(new long[] {number});
