@@ -32,7 +32,7 @@ public final class ScratchKernels {
     /** A machine that is short of processor time makes do with less. */
     private static final long LONGEST_NANOS = 4_000_000_000L;
 
-    private final List<Kernel> kernels;
+    final List<Kernel> kernels;
     private long nowMillis;
 
     ScratchKernels() {

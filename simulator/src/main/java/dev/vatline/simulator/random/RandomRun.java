@@ -212,7 +212,10 @@ public final class RandomRun {
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
                     if (setting.isTimed()) {
-                        kernel = told(witness.hearingClients(kernel), "timeWitness", real -> witness.around((TimeWitness) real));
+                        kernel = told(
+                                witness.hearingClients(kernel),
+                                "timeWitness",
+                                real -> witness.around((TimeWitness) real));
                     } else if (setting.hasPacketGaps()) {
                         kernel = told(kernel, "packetGapMillis", _ -> id % 3 * 15);
                     }

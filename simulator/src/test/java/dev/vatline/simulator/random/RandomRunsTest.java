@@ -12,7 +12,6 @@ import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random programs on whole clusters, under every fault. */
 class RandomRunsTest {
