@@ -42,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup that is taken among payments and faults either fails, or restores with all the money. */
 class CutTest {
@@ -209,6 +210,36 @@ class CutTest {
 
         assertThatCode(() -> Backup.take(world.operator("east"), world::await, folder, 1, world.now(), churn))
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soItDoesIfAKernelsOnlyReplicaRestartsFromALaterCheckpoint() {
+        World world = World.plan()
+                .regions("east")
+                .replicas(1)
+                .logTuning(LogTuning.TINY)
+                .start();
+        new Market(world);
+        Backup.Progress churn = (done, _, _) -> {
+            if (done == 0) {
+                world.run(Duration.ofSeconds(1));
+                world.node("east-2").crash();
+                world.node("east-2").restart();
+                world.run(Duration.ofSeconds(1));
+            }
+        };
+
+        assertThatCode(() -> Backup.take(world.operator("east"), world::await, folder, 1, world.now(), churn))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aClusterThatHasNotBeenRaisedIsBackedUpToo() {
+        World world = plan(1).clusterVersion(4).start();
+        new Market(world);
+
+        Market.audit(plan(1).restoring(Backups.take(world, folder)).start());
     }
 
     private static Client sessionOn(World world, int kernel) {
