@@ -57,6 +57,9 @@ Nine processes on one busy machine, with 40 ms between regions, ran 400 three-pa
 Twelve seconds later the command took 7 s and two surveys, and broke 3,986 promises. Between survivors 9,659 payments were debited, 9,619 credited and 40 refunded as stranded, with none in doubt.
 All 60 surviving vats kept their names, and the tables drained to zero. This was one run.
 
+In another run, three million steps waited in three surviving kernels, and nine nodes shared four busy cores with the command. One of those kernels' leaders was killed about every nine seconds, 40 times in all.
+With its default heap, the command finished in 334 s and two surveys. The loss broke no promise. At one look near the end it had 17 MiB of live heap and 3.0 GiB of temporary files. Its one thread was busy for three quarters of the time.
+
 ## What a finished command may leave
 
 The random runs used to end with a survey that let five kinds of repair pass, and freed broken promises' entries before they checked the tables. So they could not have seen a reference

@@ -93,6 +93,8 @@ made 1,000 calls a second, each through two kernels. Times are in ms, with two b
 The nodes' peak memory rose by 4 MiB at most, and the command ran in a 128 MiB heap. Restoring the 2,068 MiB took 8 to 10 s a
 node, in the same heap, and the cluster served 1.7 s after it was started.
 
+Three million waiting steps made 24 million rows and 1.2 GiB. With nine nodes and the command on four busy cores, one backup of them took 23 s. Another took 32 s while four leaders were killed, and never started again.
+
 ## Ids after a restore
 
 Each kernel skips a 64th of its remaining numbers, about 10¹², so as not to repeat those used after the backup. It skips a million more for each second of the backup's age, up to a quarter of them, so that a later restore of one backup starts past an earlier one.
