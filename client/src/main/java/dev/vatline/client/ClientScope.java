@@ -14,7 +14,6 @@ import dev.vatline.wire.Value;
 import java.util.BitSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,12 +69,12 @@ final class ClientScope implements Scope {
     }
 
     /** Runs a method of the program's for a call. */
-    void runMethod(UUID call, Consumer<Handling> method) {
+    void runMethod(UUID call, Runnable method) {
         Caller caller = caller();
         UUID outer = caller.call;
         caller.call = call;
         try {
-            runFor(call, () -> method.accept(new Handling(call, intake.draftsSoFar(), null)));
+            runFor(call, method);
         } finally {
             caller.call = outer;
         }
@@ -190,14 +189,6 @@ final class ClientScope implements Scope {
         Orders orders = caller.orders;
         var step = new Draft.Resolve(usable(resolver, caller), outcome, caller.takeMentions(outcome.references()));
         Draft draft = (caller.block == null ? new Draft(caller) : caller.block).add(step, orders);
-        OwnPromise own = step.resolver().own;
-        if (own != null && own.decider == null) {
-            own.decider = new Handling.Decision(caller, caller.cause, intake.draftsSoFar());
-            Handling answered = own.answers;
-            if (answered != null) {
-                draft.answers = answered.decidedBy(own);
-            }
-        }
         if (caller.block == null) {
             submit(draft);
         }

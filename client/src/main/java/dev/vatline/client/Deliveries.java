@@ -60,20 +60,20 @@ final class Deliveries {
         }
         try {
             var id = new UUID(call.event.id().prefix(), call.event.id().name());
-            scope.runMethod(id, handling -> dispatch(call, handling));
+            scope.runMethod(id, () -> dispatch(call, id));
         } finally {
             returned.complete(null);
             Reference.reachabilityFence(call.arguments);
         }
     }
 
-    private void dispatch(Call call, Handling handling) {
+    private void dispatch(Call call, UUID id) {
         Caller caller = scope.caller();
         ExportedObject.Target target = call.export == null ? null : call.export.target;
         if (target != null && target.object() instanceof Relay.Guest guest) {
             guest.called(call.event.call(), call.event.message(), outcome -> {
                 dependents.answered(call.event.call());
-                answer(caller, call.event.call(), outcome, handling);
+                answer(caller, call.event.call(), outcome, id);
                 call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
             });
             return;
@@ -81,26 +81,18 @@ final class Deliveries {
         Outcome outcome = target == null
                 ? ClientFailures.EXPORTER_ENDED
                 : target.type().dispatch(target.object(), call.event.message(), scope);
-        answer(caller, call.event.call(), outcome, handling);
+        answer(caller, call.event.call(), outcome, id);
     }
 
-    private void answer(Caller caller, long call, Outcome outcome, Handling handling) {
+    private void answer(Caller caller, long call, Outcome outcome, UUID id) {
         List<Held> mentions = caller.takeMentions(outcome.references());
         Draft answer = new Draft(caller).add(new Draft.Answer(call, outcome, mentions));
-        Held result = outcome instanceof Outcome.Reference ? mentions.getFirst() : null;
-        OwnPromise own = result == null ? null : result.own;
-        Runnable submit = () -> {
-            if (own != null) {
-                own.answers = handling;
-            }
-            answer.answers = handling.decidedBy(own);
-            scope.submit(answer);
-        };
-        CompletableFuture<Void> decided = result == null ? null : result.decided;
+        answer.answers = id;
+        CompletableFuture<Void> decided = outcome instanceof Outcome.Reference ? mentions.getFirst().decided : null;
         if (decided == null) {
-            submit.run();
+            scope.submit(answer);
         } else {
-            var _ = decided.thenRun(submit);
+            var _ = decided.thenRun(() -> scope.submit(answer));
         }
     }
 }

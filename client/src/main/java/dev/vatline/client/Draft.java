@@ -59,9 +59,6 @@ final class Draft implements Work {
     /** The call that its thread was working for. */
     final @Nullable UUID cause;
 
-    /** How many drafts were submitted before it. */
-    long number;
-
     /** Of its values, if any has one. */
     @Nullable
     Orders orders;
@@ -78,9 +75,9 @@ final class Draft implements Work {
     @Nullable
     Once once;
 
-    /** The run of a method whose caller it tells the outcome. */
+    /** The call that its one step answers. */
     @Nullable
-    Handling answers;
+    UUID answers;
 
     /** What must wait until its block of calls has been sent or given up. */
     List<Runnable> afterBlock = List.of();

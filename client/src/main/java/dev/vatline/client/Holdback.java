@@ -42,11 +42,8 @@ final class Holdback {
     /** The requests with one key, of which the first must be the one that runs. */
     private record Attempts(String key) implements Topic {}
 
-    /** The requests that were sent for a call on one of the program's objects. */
+    /** The keyed requests that were sent for a call on one of the program's objects. */
     private record SentFor(UUID call) implements Topic {}
-
-    /** The requests that a thread sent for no known call. */
-    private record SentBy(Caller thread) implements Topic {}
 
     private enum All implements Topic {
         LOOKUPS,
@@ -61,6 +58,9 @@ final class Holdback {
 
         /** How many promises and pieces of work it waits for. */
         private int missing;
+
+        /** Whether it tells a caller the outcome, and has had to wait for that call's requests. */
+        private boolean isAnswer;
 
         Waiting(Work work) {
             this.work = work;
@@ -127,10 +127,12 @@ final class Holdback {
                 }
                 draft.steps.forEach(step -> place(waiting, step));
                 if (draft.answers != null) {
-                    followRequests(waiting, draft.answers);
+                    followRequests(waiting, draft.answers, Set.of());
+                    // If it is a promise, its decision need not follow these too.
+                    ends.remove(new SentFor(draft.answers));
                 }
-                if (draft.answers == null || draft.hasCall()) {
-                    joinCauses(waiting, draft);
+                if (draft.once != null) {
+                    joinCauses(waiting, draft.cause, draft.once.key());
                 }
             }
             case Work.Release(Held released) -> {
@@ -138,7 +140,7 @@ final class Holdback {
                 reach(List.of(released)).forEach(held -> queue(waiting, new Uses(held.name())));
             }
             case Work.Barrier _ -> queue(waiting, All.REQUESTS);
-            case Work.Report report -> followRequests(waiting, report.handling());
+            case Work.Report report -> followRequests(waiting, report.call(), Set.of());
             case Work.Drop _, Work.Seen _ -> {}
         }
         if (waiting.missing > 1 && work instanceof Draft draft) {
@@ -210,29 +212,41 @@ final class Holdback {
     }
 
     /** A key that has a call's id in it shows the cause, on whichever thread it is sent. */
-    private void joinCauses(Waiting waiting, Draft draft) {
-        join(waiting, draft.cause == null ? new SentBy(draft.caller) : new SentFor(draft.cause));
-        if (draft.once != null) {
-            CALL_ID.matcher(draft.once.key())
-                    .results()
-                    .forEach(id -> join(waiting, new SentFor(UUID.fromString(id.group()))));
+    private void joinCauses(Waiting waiting, @Nullable UUID cause, String key) {
+        if (cause != null) {
+            join(waiting, new SentFor(cause));
+        }
+        CALL_ID.matcher(key).results().forEach(id -> join(waiting, new SentFor(UUID.fromString(id.group()))));
+    }
+
+    private void followRequests(Waiting answer, UUID call, Set<Waiting> except) {
+        for (Waiting request : ends.getOrDefault(new SentFor(call), Set.of())) {
+            if (!except.contains(request)) {
+                answer.isAnswer = true;
+                follow(answer, request);
+            }
         }
     }
 
-    private void followRequests(Waiting answer, Handling handling) {
-        follow(answer, new SentFor(handling.call()));
-        Handling.Decision decision = handling.decision();
-        if (decision == null) {
-            return;
+    /** The decision of a promise that a method has returned tells the caller the outcome. */
+    private void followLateRequests(Waiting decision, Held resolver) {
+        List<UUID> calls = resolver.own == null ? List.of() : resolver.own.answeredCalls();
+        if (!calls.isEmpty()) {
+            Set<Waiting> dependents = waitingForDecision(resolver);
+            calls.forEach(call -> followRequests(decision, call, dependents));
         }
-        Topic sent = decision.cause() == null ? new SentBy(decision.thread()) : new SentFor(decision.cause());
-        for (Waiting earlier : ends.getOrDefault(sent, Set.of())) {
-            if (earlier.work instanceof Draft draft
-                    && draft.number >= handling.draftsBefore()
-                    && draft.number < decision.draftsBefore()) {
-                follow(answer, earlier);
+    }
+
+    private Set<Waiting> waitingForDecision(Held resolver) {
+        Held promise = awaitedByResolver.get(resolver.name());
+        Set<Waiting> found = new HashSet<>();
+        var remaining = new ArrayDeque<>(awaited.getOrDefault(promise, List.of()));
+        for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
+            if (found.add(waiting)) {
+                remaining.addAll(waiting.followers);
             }
         }
+        return found;
     }
 
     private void place(Waiting waiting, Draft.Step step) {
@@ -253,7 +267,10 @@ final class Holdback {
             }
             // A stage is decided again after a keyed block, which may be waiting for just that.
             case Draft.Resolve resolve when resolve.resolver().isOfStage -> use(waiting, resolve.resolver());
-            case Draft.Resolve resolve -> sendOn(waiting, resolve.resolver());
+            case Draft.Resolve resolve -> {
+                sendOn(waiting, resolve.resolver());
+                followLateRequests(waiting, resolve.resolver());
+            }
             case Draft.AwaitRoom(Held reference, Held promise) -> {
                 sendOn(waiting, reference);
                 sendOn(waiting, promise);
@@ -334,12 +351,18 @@ final class Holdback {
         countDown(Objects.requireNonNullElse(awaited.remove(promise), List.of()));
     }
 
+    /** Answers go last, so that they follow the plain calls that only their own requests held back. */
     private void countDown(List<Waiting> waiters) {
         var remaining = new ArrayDeque<>(waiters);
-        for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
-            if (--waiting.missing == 0) {
+        var answers = new ArrayDeque<Waiting>();
+        while (!remaining.isEmpty() || !answers.isEmpty()) {
+            boolean isAnswersTurn = remaining.isEmpty();
+            Waiting waiting = isAnswersTurn ? answers.remove() : remaining.remove();
+            if (isAnswersTurn || (--waiting.missing == 0 && !waiting.isAnswer)) {
                 leave(waiting);
                 remaining.addAll(waiting.followers);
+            } else if (waiting.missing == 0) {
+                answers.add(waiting);
             }
         }
     }

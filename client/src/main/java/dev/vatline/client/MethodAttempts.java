@@ -12,7 +12,6 @@ import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +40,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private final CompletableFuture<Void> decided = new CompletableFuture<>();
         private Runnable interrupt = () -> {};
 
-        /** Null until it has an answer. */
-        private volatile @Nullable Handling answered;
+        private volatile boolean hasAnswer;
 
         Run(WorkerDesk.Job job, Worker.Ending done) {
             this.job = job;
@@ -62,27 +60,26 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
 
         @Override
         public void afterItsRequests(Runnable report) {
-            Handling handling = answered;
-            if (handling == null) {
-                report.run();
+            if (hasAnswer) {
+                session.scope.intake.submit(new Work.Report(job.id(), report));
             } else {
-                session.scope.intake.submit(new Work.Report(handling, report));
+                report.run();
             }
         }
 
-        private void report(Handling handling, Outcome outcome, List<Held> references, boolean isFinal) {
-            answered = isFinal ? handling : null;
+        private void report(Outcome outcome, List<Held> references, boolean isFinal) {
+            hasAnswer = isFinal;
             done.report(outcome, references, isFinal);
             decided.complete(null);
         }
 
-        private void run(Handling handling) {
+        private void run() {
             ClientScope scope = session.scope;
             RemoteType.Call call;
             try {
                 call = target.type().read(job.message().unpack(scope), scope);
             } catch (RuntimeException error) {
-                report(handling, Outcomes.notRun(error, Worker.ORIGIN), List.of(), true);
+                report(Outcomes.notRun(error, Worker.ORIGIN), List.of(), true);
                 return;
             }
             String origin = Worker.ORIGIN + ", " + call.method().label();
@@ -90,22 +87,21 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
                 Outcome outcome = Outcomes.of(call.method().invoke(target.object(), call.arguments()), scope);
                 List<Held> mentions = scope.caller().takeMentions(outcome.references());
                 if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-                    reportOnceSettled(mentions.getFirst(), origin, handling);
+                    reportOnceSettled(mentions.getFirst(), origin);
                 } else {
-                    report(handling, outcome, mentions, true);
+                    report(outcome, mentions, true);
                 }
             } catch (Throwable error) {
-                report(handling, Outcomes.threw(error, origin), List.of(), isAnswer(error, origin));
+                report(Outcomes.threw(error, origin), List.of(), isAnswer(error, origin));
             }
         }
 
-        private void reportOnceSettled(Held promise, String origin, Handling handling) {
+        private void reportOnceSettled(Held promise, String origin) {
             var _ = promise.whenSettled()
                     .thenRun(() -> session.onLoop(() -> {
                         Outcome outcome = Objects.requireNonNull(session.scope.outcome(promise));
                         Throwable error = promise.stageError;
                         report(
-                                handling.decidedBy(promise.own),
                                 outcome instanceof Outcome.Failure failure ? failure.asRan() : outcome,
                                 promise.inside,
                                 error == null || isAnswer(error, origin));

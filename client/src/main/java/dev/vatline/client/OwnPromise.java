@@ -9,7 +9,9 @@ import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +23,8 @@ final class OwnPromise {
     /** Fixed by the first fingerprint, so that one process's attempts agree. The promises of one stage share it. */
     private final AtomicLong identity;
 
-    /** Who first decided it. The program's threads write this and the next. */
-    volatile Handling.@Nullable Decision decider;
-
-    /** The run of an exported method that has answered with it. */
-    volatile @Nullable Handling answers;
+    /** The calls that were answered with it before it was decided. */
+    private List<UUID> answered = List.of();
 
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
@@ -36,12 +35,18 @@ final class OwnPromise {
         this.identity = identity;
     }
 
-    /** Notes what a draft does with the program's own resolvers. */
+    /** Notes what a draft does with the program's own promises and resolvers. */
     static void noteDecisions(Draft draft) {
         for (Draft.Step step : draft.steps) {
             for (Held held : step.mentions()) {
                 if (held.own != null && !Names.isPromise(held.name())) {
                     held.own.isResolverUsed = true;
+                }
+            }
+            if (draft.answers != null && step instanceof Draft.Answer(_, Outcome.Reference _, List<Held> mentions)) {
+                Held result = mentions.getFirst();
+                if (result.own != null && result.own.decision == null && result.decided == null && result.isUnsettled()) {
+                    result.own.noteAnswer(draft.answers);
                 }
             }
             // A stage that completes in a keyed block is decided again after it.
@@ -52,6 +57,15 @@ final class OwnPromise {
                 resolver.own.orders = draft.orders;
             }
         }
+    }
+
+    private void noteAnswer(UUID call) {
+        answered = answered.isEmpty() ? new ArrayList<>(1) : answered;
+        answered.add(call);
+    }
+
+    List<UUID> answeredCalls() {
+        return answered;
     }
 
     /** If the resolver was passed on or used before, only the kernel knows which decision counts. */

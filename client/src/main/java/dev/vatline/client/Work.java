@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** What the program's threads hand to the loop. It is done in the order in which it was submitted. */
@@ -14,7 +15,7 @@ sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Ba
     record Seen(Held held) implements Work {}
 
     /** Lets a worker report an answer, after the requests that were sent for its call. */
-    record Report(Handling handling, Runnable send) implements Work {}
+    record Report(UUID call, Runnable send) implements Work {}
 
     /** Completes when everything before it is saved, and fails if one of its caller's requests was refused. */
     record Barrier(Caller caller, CompletableFuture<Void> saved) implements Work {}

@@ -18,7 +18,6 @@ final class WorkQueue {
     private List<Work> waiting = new ArrayList<>();
     private long unsavedBytes;
     private long heldBytes;
-    private long drafts;
 
     /** For each draft that was submitted while too much was held, and that has not got past: what its sender waits for. */
     private final Map<Draft, CompletableFuture<Void>> excess = new LinkedHashMap<>();
@@ -38,7 +37,6 @@ final class WorkQueue {
             return closed;
         }
         if (work instanceof Draft draft) {
-            draft.number = drafts++;
             unsavedBytes += draft.sizeBytes();
             if (unsavedBytes - heldBytes >= limitBytes && room == null) {
                 room = new CompletableFuture<>();
@@ -96,10 +94,6 @@ final class WorkQueue {
         List<Work> taken = waiting;
         waiting = new ArrayList<>();
         return taken;
-    }
-
-    synchronized long draftsSoFar() {
-        return drafts;
     }
 
     synchronized long unsavedBytes() {

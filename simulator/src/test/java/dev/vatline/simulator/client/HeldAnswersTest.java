@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
@@ -20,6 +21,10 @@ class HeldAnswersTest extends ClientTestBase {
     enum Kind {
         WORKER,
         PUBLISHED
+    }
+
+    interface Picker extends Remote {
+        Desk pick();
     }
 
     private static final Duration A_WHILE = Duration.ofSeconds(3);
@@ -60,10 +65,10 @@ class HeldAnswersTest extends ClientTestBase {
         assertFollowsTheBooking(answer);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void itFollowsOneFromTheThreadThatCompletesItsStage(Kind kind) {
-        Promise<Long> answer = call(kind, _ -> process.promise(stage));
+    @Test
+    @ExpectedToFail(value = "nothing ties that request to the call", withExceptions = AssertionError.class)
+    void itFollowsOneFromTheThreadThatCompletesItsStage() {
+        Promise<Long> answer = call(Kind.WORKER, _ -> process.promise(stage));
         onAnotherThread(() -> {
             book("key");
             stage.complete(7L);
@@ -72,11 +77,11 @@ class HeldAnswersTest extends ClientTestBase {
         assertFollowsTheBooking(answer);
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void itFollowsOneFromTheThreadThatResolvesItsPromise(Kind kind) {
+    @Test
+    @ExpectedToFail(value = "nothing ties that request to the call", withExceptions = AssertionError.class)
+    void itFollowsOneFromTheThreadThatResolvesItsPromise() {
         Deferred<Long> later = process.newPromise(Long.class);
-        Promise<Long> answer = call(kind, _ -> later.promise());
+        Promise<Long> answer = call(Kind.PUBLISHED, _ -> later.promise());
         book("key");
         later.resolver().resolve(7L);
 
@@ -133,6 +138,154 @@ class HeldAnswersTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(answer.isSettled()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing ties that request to the call", withExceptions = AssertionError.class)
+    void itFollowsOneFromTheThreadThatHasCompletedItsStage() {
+        assertFollowsTheBooking(call(Kind.PUBLISHED, _ -> {
+            onAnotherThread(() -> {
+                book("key");
+                stage.complete(7L);
+            });
+            return process.promise(stage);
+        }));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itPassesOneThatNeedsItFromTheThreadThatCompletesItsStage(Kind kind) {
+        Promise<Long> answer = call(kind, _ -> process.promise(stage));
+        Promise<Long> code = theirBank.pending();
+        Promise<Long> other = process.once("other", () -> theirBank.echo(code));
+        world.run(A_WHILE);
+        stage.complete(7L);
+
+        operator.await(bank.decide(operator.await(answer, A_WHILE)));
+
+        assertThat(process.await(other)).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itPassesItsPlainCallBehindAnotherRequestThatNeedsIt(Kind kind) {
+        Promise<Long> code = theirBank.pending();
+        Promise<Long> other = process.once("other", () -> theirBank.echo(code));
+        Promise<Long> answer = call(kind, number -> {
+            theirBank.tell(1);
+            return Promise.of(number);
+        });
+
+        operator.await(bank.decide(operator.await(answer, A_WHILE)));
+
+        assertThat(process.await(other)).isEqualTo(7);
+        assertThat(process.await(theirBank.notes())).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the other request may need the answer", withExceptions = AssertionError.class)
+    void itFollowsItsPlainCallBehindAnotherRequest() {
+        Desk unresolved = theirBank.next();
+        var _ = process.once("other", unresolved::notes);
+
+        assertFollowsTheBooking(call(Kind.WORKER, number -> {
+            unresolved.tell(500);
+            return Promise.of(number);
+        }));
+    }
+
+    @Test
+    void itFollowsThePlainCallsBehindItsOwnRequest() {
+        List<Long> heard = new ArrayList<>();
+        Desk.Listener first = process.export(Desk.Listener.class, number -> hear(heard, number));
+        Desk.Listener second = process.export(Desk.Listener.class, number -> hear(heard, number));
+        Deferred<Long> later = process.newPromise(Long.class);
+        Promise<Long> answer = call(Kind.PUBLISHED, _ -> later.promise());
+        Desk unresolved = theirBank.next();
+        var _ = process.once(calls.getFirst(), () -> {
+            unresolved.tell(500);
+            return first.hear(1);
+        });
+        var _ = first.hear(2);
+        var _ = first.hear(3);
+        var _ = process.once("last", () -> {
+            later.resolver().resolve(7L);
+            return second.hear(4);
+        });
+        account.resolver().resolve(ann);
+        world.run(A_WHILE);
+
+        assertThat(operator.await(answer)).isEqualTo(7);
+        assertThat(heard).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    private static Promise<Long> hear(List<Long> heard, long number) {
+        heard.add(number);
+        return Promise.of(number);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsRequestsMayWaitForThePromiseThatItReturns(Kind kind) {
+        Deferred<Long> later = process.newPromise(Long.class);
+        Promise<Long> code = theirBank.echo(later.promise());
+        List<Promise<Long>> sent = new ArrayList<>();
+        Promise<Long> answer = call(kind, _ -> {
+            sent.add(process.once("key", () -> theirBank.echo(code)));
+            return later.promise();
+        });
+        later.resolver().resolve(7L);
+
+        assertThat(operator.await(answer, A_WHILE)).isEqualTo(7);
+        assertThat(process.await(sent.getFirst())).isEqualTo(7);
+    }
+
+    @Test
+    void requestsOnThePromiseThatItReturnsAreNoRing() {
+        Deferred<Desk> later = process.newPromise();
+        Desk payee = later.promise().as(Desk.class);
+        Desk picked = process.export(Picker.class, () -> {
+                    calls.add(process.callId().toString());
+                    var _ = process.once("key", () -> payee.note(1));
+                    return payee;
+                })
+                .pick();
+        world.runUntil(() -> !calls.isEmpty());
+        Promise<Integer> late = process.once(calls.getFirst(), () -> payee.note(2));
+        later.resolver().resolve(theirBank);
+
+        assertThat(process.await(picked, A_WHILE)).isEqualTo(theirBank);
+        assertThat(process.await(late)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theDecisionOfItsPromiseFollowsOneThatWasSentAfterItReturned(Kind kind) {
+        Deferred<Long> later = process.newPromise(Long.class);
+        Promise<Long> answer = call(kind, _ -> later.promise());
+        book("booking-" + calls.getFirst());
+        later.resolver().resolve(7L);
+
+        assertFollowsTheBooking(answer);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the request needs the decision that tells the caller", withExceptions = AssertionError.class)
+    void itFollowsOneOnItsPromiseThatWasSentAfterItReturned() {
+        Deferred<Desk> later = process.newPromise();
+        Desk payee = later.promise().as(Desk.class);
+        Desk picked = process.export(Picker.class, () -> {
+                    calls.add(process.callId().toString());
+                    return payee;
+                })
+                .pick();
+        world.runUntil(() -> !calls.isEmpty());
+        Desk unresolved = theirBank.next();
+        var _ = process.once(calls.getFirst(), () -> payee.setNext(unresolved));
+        later.resolver().resolve(theirBank);
+        world.run(A_WHILE);
+
+        assertThat(process.future(picked)).isNotDone();
     }
 
     @Test
