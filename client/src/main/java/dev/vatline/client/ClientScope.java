@@ -244,6 +244,12 @@ final class ClientScope implements Scope {
     }
 
     @Override
+    public @Nullable BitSet ordersIn(byte[] value) {
+        Orders orders = caller().orders;
+        return orders == null ? null : orders.in(value);
+    }
+
+    @Override
     public boolean learnsTypes() {
         return true;
     }

@@ -147,6 +147,7 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
             hasOwn = true;
+            isExact &= held.own == null || !held.own.hasOrder();
         } else if (outcome == null && !tellsObjects) {
             sum += Fingerprint.term(place, OWN);
         } else if (outcome instanceof Outcome.Data(Value value) && !tellsObjects) {

@@ -43,9 +43,13 @@ final class OwnPromise {
                     held.own.isResolverUsed = true;
                 }
             }
-            if (draft.answers != null && step instanceof Draft.Answer(_, Outcome.Reference _, List<Held> mentions)) {
+            if (draft.answers != null
+                    && step instanceof Draft.Answer(long _, Outcome.Reference _, List<Held> mentions)) {
                 Held result = mentions.getFirst();
-                if (result.own != null && result.own.decision == null && result.decided == null && result.isUnsettled()) {
+                if (result.own != null
+                        && result.own.decision == null
+                        && result.decided == null
+                        && result.isUnsettled()) {
                     result.own.noteAnswer(draft.answers);
                 }
             }
@@ -80,10 +84,15 @@ final class OwnPromise {
         return decision != null;
     }
 
+    /** Whether the program decided it with a set or a map that has an order of its own, which a true retry may not repeat. */
+    boolean hasOrder() {
+        return orders != null && decision instanceof Outcome.Data(Value value) && orders.in(value.bytes()) != null;
+    }
+
     long identityOf(Held promise) {
         if (identity.get() == Names.NONE) {
             Outcome settled = promise.outcome();
-            Outcome outcome = settled == null ? decision : settled;
+            Outcome outcome = settled == null || (hasOrder() && settled instanceof Outcome.Data) ? decision : settled;
             List<Long> names = settled == null ? references : lastingNames(promise.inside);
             identity.set(outcome == null || names.contains(Names.NONE) ? promise.name() : hash(outcome, names));
         }

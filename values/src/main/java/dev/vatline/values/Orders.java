@@ -1,28 +1,26 @@
 package dev.vatline.values;
 
-import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which sets and maps in some values had an order of their own, as a {@code LinkedHashMap} has and a {@code Map.of} has not. The
  * bytes do not say.
  */
 public final class Orders {
-    /** By a value's bytes: the offsets at which their items start. */
-    private final Map<ByteBuffer, BitSet> starts = new HashMap<>();
+    /** The offsets at which their items start. By identity, since a value without an order may have the same bytes by chance. */
+    private final IdentityHashMap<byte[], BitSet> starts = new IdentityHashMap<>(2);
 
     public void add(byte[] value, BitSet offsets) {
-        starts.computeIfAbsent(ByteBuffer.wrap(value), _ -> new BitSet()).or(offsets);
+        starts.put(value, offsets);
     }
 
     public void addAll(Orders others) {
-        others.starts.forEach((value, offsets) ->
-                starts.computeIfAbsent(value, _ -> new BitSet()).or(offsets));
+        starts.putAll(others.starts);
     }
 
-    BitSet in(byte[] value) {
-        return starts.getOrDefault(ByteBuffer.wrap(value), new BitSet());
+    public @Nullable BitSet in(byte[] value) {
+        return starts.get(value);
     }
 }

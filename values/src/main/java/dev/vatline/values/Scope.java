@@ -94,6 +94,11 @@ public interface Scope {
     /** Hears where the items start of the sets and maps in a value that have {@linkplain Orders an order of their own}. */
     default void wroteInOrder(byte[] value, BitSet offsets) {}
 
+    /** What it has just heard of that very array, which is now being {@link Packed} into another value. */
+    default @Nullable BitSet ordersIn(byte[] value) {
+        return null;
+    }
+
     /** Hears of each timer that is read from the holder's own saved data. */
     default void foundSaved(Timer timer) {}
 

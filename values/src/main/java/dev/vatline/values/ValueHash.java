@@ -82,9 +82,13 @@ public final class ValueHash {
     }
 
     public ValueHash(Value value, boolean isForHost, Way way) {
+        this(value, isForHost, way, way.orders == null ? null : way.orders.in(value.bytes()));
+    }
+
+    private ValueHash(Value value, boolean isForHost, Way way, @Nullable BitSet ordered) {
         this.isForHost = isForHost;
         this.way = way;
-        ordered = way.orders == null ? null : way.orders.in(value.bytes());
+        this.ordered = ordered;
         in = new CborReader(value.bytes());
         hash = value.bytes().length == 0 ? 0 : item(in.next());
     }
@@ -174,7 +178,9 @@ public final class ValueHash {
     private long packed() {
         in.next();
         in.next();
-        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false, way);
+        byte[] bytes = in.bytes();
+        BitSet inside = ordered == null ? null : ordered.get(in.nextOffset() - bytes.length, in.nextOffset());
+        var inner = new ValueHash(new Value(bytes, Value.EMPTY.references()), false, way, inside);
         in.next();
         in.next();
         List<Integer> references = new ArrayList<>();

@@ -25,11 +25,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.Spliterator;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -294,6 +297,10 @@ public final class ValueWriter {
             record(value, kept == null ? List.of() : kept.toWrite(value, use));
         } else if (value instanceof byte[] data) {
             out.bytes(Cbor.BYTES, data);
+            BitSet inside = scope.ordersIn(data);
+            if (inside != null) {
+                inside.stream().forEach(start -> noteOrder(out.size() - data.length + start));
+            }
         } else if (value instanceof Collection<?> items) {
             items(items);
         } else if (value instanceof Map<?, ?> map) {
@@ -408,8 +415,8 @@ public final class ValueWriter {
         } else {
             out.head(Cbor.LIST, unwritten);
         }
-        if (items instanceof Set<?> set && scope.notesOrders()) {
-            noteOrder(set);
+        if (items instanceof Set<?> set && scope.notesOrders() && hasOwnOrder(set, set)) {
+            noteOrder(out.size());
         }
         for (Object item : items) {
             value(item);
@@ -450,8 +457,8 @@ public final class ValueWriter {
         int unwritten = map.size();
         descend();
         out.head(byName ? Cbor.FIELDS : Cbor.LIST, unwritten);
-        if (scope.notesOrders()) {
-            noteOrder(map.keySet());
+        if (scope.notesOrders() && hasOwnOrder(map, map.keySet())) {
+            noteOrder(out.size());
         }
         for (Map.Entry<?, ?> entry : map.entrySet()) {
             if (byName) {
@@ -464,11 +471,22 @@ public final class ValueWriter {
         endList(unwritten);
     }
 
-    private void noteOrder(Set<?> items) {
-        if (items.size() > 1 && items.spliterator().hasCharacteristics(Spliterator.ORDERED)) {
-            ordered = ordered == null ? new BitSet() : ordered;
-            ordered.set(out.size());
-        }
+    private void noteOrder(int offset) {
+        ordered = ordered == null ? new BitSet() : ordered;
+        ordered.set(offset);
+    }
+
+    private static boolean hasOwnOrder(Object setOrMap, Set<?> items) {
+        return items.size() > 1
+                && (items.spliterator().hasCharacteristics(Spliterator.ORDERED) || isOfOrderedClass(setOrMap));
+    }
+
+    /** The spliterators of a reversed set and of a {@code CopyOnWriteArraySet} claim no order. */
+    private static boolean isOfOrderedClass(@Nullable Object setOrMap) {
+        return setOrMap instanceof SequencedSet
+                || setOrMap instanceof SequencedMap
+                || setOrMap instanceof CopyOnWriteArraySet
+                || (setOrMap != null && isWrapper(setOrMap) && isOfOrderedClass(Views.behind(setOrMap)));
     }
 
     private static boolean isByEnum(Object collection) {

@@ -270,7 +270,9 @@ class HeldAnswersTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the request needs the decision that tells the caller", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the request needs the decision that tells the caller",
+            withExceptions = AssertionError.class)
     void itFollowsOneOnItsPromiseThatWasSentAfterItReturned() {
         Deferred<Desk> later = process.newPromise();
         Desk payee = later.promise().as(Desk.class);

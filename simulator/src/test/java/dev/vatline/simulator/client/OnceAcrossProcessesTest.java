@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -72,6 +73,19 @@ class OnceAcrossProcessesTest extends ClientTestBase {
         Promise<Integer> take(Set<Money> notes, float rate);
 
         Promise<Integer> share(Promise<List<Desk>> payees);
+    }
+
+    static final class Roll extends Durable<Void> implements Desk.Listener {
+        private final long size;
+
+        Roll(Set<String> names) {
+            size = names.size();
+        }
+
+        @Override
+        public Promise<Long> hear(long number) {
+            return Promise.of(size);
+        }
     }
 
     static final class Drawer extends Durable<Void> implements Till {
@@ -208,6 +222,9 @@ class OnceAcrossProcessesTest extends ClientTestBase {
     void theOrderOfASetOrAMapCountsIfItHasOneOfItsOwn() {
         List<Function<List<String>, Object>> kinds = List.of(
                 LinkedHashSet::new,
+                CopyOnWriteArraySet::new,
+                names -> Collections.unmodifiableSet(new LinkedHashSet<>(names).reversed()),
+                names -> new LinkedHashSet<>(names).reversed(),
                 names -> linked(names, name -> name),
                 names -> linked(names, String::hashCode),
                 names -> List.of(Collections.unmodifiableMap(linked(names, name -> name))),
@@ -232,6 +249,56 @@ class OnceAcrossProcessesTest extends ClientTestBase {
             assertThat(keep("key", () -> new TreeMap<>(Map.of("map", map, "set", new HashSet<>(names)))))
                     .isOne();
         }
+    }
+
+    @Test
+    void theOrderOfAHashTableDoesNotCountBesideAnEqualLinkedOne() {
+        for (List<String> names : List.of(List.of("Aa", "BB"), List.of("BB", "Aa"))) {
+            client = process.restart();
+            Till till = client.lookup("till", Till.class);
+            Promise<Integer> count = client.once("key", () -> {
+                var _ = till.keep(new HashSet<>(names));
+                return till.keep(new LinkedHashSet<>(List.of("Aa", "BB")));
+            });
+
+            assertThat(client.await(count)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void theOrderInADecidedPromiseCountsButProvesNothing() {
+        Function<List<String>, Promise<?>> promise =
+                names -> client.promise(CompletableFuture.completedFuture(new LinkedHashSet<>(names)));
+        assertThat(keep("key", () -> promise.apply(List.of("ann", "bob")))).isOne();
+
+        Promise<?> other = promise.apply(List.of("bob", "ann"));
+        Promise<Integer> second =
+                client.once("key", () -> client.lookup("till", Till.class).keep(other));
+        assertFails(() -> client.await(second), UNKNOWN, "KeyReused");
+        assertThat(keep("key", () -> {
+                    Promise<?> settled = promise.apply(List.of("ann", "bob"));
+                    client.await(settled);
+                    return settled;
+                }))
+                .isOne();
+    }
+
+    @Test
+    void theOrderInABlueprintCounts() {
+        Function<List<String>, Desk.Listener> create = names -> client.await(client.once(
+                "key",
+                () -> client.create("new", Desk.Listener.class, Blueprint.of(Roll.class, new LinkedHashSet<>(names)))));
+        assertThat(create.apply(List.of("ann", "bob"))).isEqualTo(create.apply(List.of("ann", "bob")));
+
+        assertFails(() -> create.apply(List.of("bob", "ann")), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the key has no order to compare with", withExceptions = AssertionError.class)
+    void anOrderCountsThoughTheFirstRequestHadNone() {
+        assertThat(keep("key", () -> new HashSet<>(List.of("Aa", "BB")))).isOne();
+
+        assertFails(() -> keep("key", () -> new LinkedHashSet<>(List.of("BB", "Aa"))), UNKNOWN, "KeyReused");
     }
 
     @Test
