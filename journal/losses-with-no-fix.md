@@ -13,6 +13,16 @@ Only [a witness of every commit](bugs/folders-that-are-moments-old.md) could tel
 
 This does not excuse giving out the same `uniqueId()`s again. Skipping ahead is harmless in both histories, so [kernels do that](bugs/ids-came-again-from-old-folders.md).
 
+## A folder from before the other nodes joined
+
+A cluster has one node. It stops, and its folder is copied. Later it starts on that copy, and hears from nobody.
+
+1. Nothing happened in between.
+2. In between it ran, gained two nodes and confirmed calls. Those nodes are down now.
+
+Its folder and configuration are the same in both, and name no node to wait for. It must serve in the first, or no cluster of one could restart, and must not in the second.
+Once an added node returns, [the kernels stop and say why](bugs/old-folder-outlived-added-witnesses.md).
+
 ## Two lost disks of three
 
 Replica C is down. Then the disks of A and B are destroyed, and C returns.
@@ -85,4 +95,4 @@ Both saved the same name. One program can have both lines, and nothing saved say
 
 ## Tests
 
-`LostCommitsTest` has the first four, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
+`ForgottenPastTest` has the folder from before others joined, `LostCommitsTest` the rest of the first five, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.

@@ -11,6 +11,7 @@ import dev.vatline.cluster.Ports;
 import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.Address;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -91,15 +92,32 @@ class OperationsIT {
         assertThatThrownBy(() -> connect("teller.token")).hasMessageContaining("token");
         assertSecretsAreKept();
         startOver();
+        foundWithoutWaiting();
     }
 
     /** To the nodes, this is the same as a start with no volume mounted. */
-    private void startOver() throws Exception {
+    private void restartEmpty() throws Exception {
         killNodes();
         for (String name : FOUNDERS) {
             Folders.delete(folder.resolve("data-" + name));
             start(name);
         }
+    }
+
+    private void foundWithoutWaiting() throws Exception {
+        restartEmpty();
+        String token = Files.readString(folder.resolve("admin.token")).strip();
+        Path note = Folders.state().resolve("founded").resolve(Tokens.digest(token));
+        Files.delete(note);
+        Result last;
+        do {
+            last = attempt("init", "--wait", "0");
+        } while (!Files.exists(note));
+        assertThat(last.output).as("what the command that left the note said").contains("after 0 s");
+    }
+
+    private void startOver() throws Exception {
+        restartEmpty();
         assertThat(attempt("init").output).contains("has been founded before", "mount their volumes");
         assertThat(operate("init", "--again")).contains("Founded the cluster");
     }

@@ -88,12 +88,20 @@ public final class Inspector implements AutoCloseable {
      * @param waiting hears again and again what it waits for, and can end the wait by throwing
      */
     public boolean found(Duration limit, Consumer<String> waiting) {
+        return found(limit, waiting, () -> {});
+    }
+
+    /** As {@link #found(Duration, Consumer)}. It runs {@code begun} once the nodes agree, since they then go on even if it throws. */
+    public boolean found(Duration limit, Consumer<String> waiting, Runnable begun) {
         long startNanos = System.nanoTime();
         boolean isNew = false;
         while (true) {
             // A keeper that restarts before the first election forgets that it was asked.
             AdminReply verdict = ask(new AdminRequest.Found());
-            isNew |= verdict instanceof AdminReply.Done;
+            if (!isNew && verdict instanceof AdminReply.Done) {
+                isNew = true;
+                begun.run();
+            }
             AdminReply state = verdict instanceof AdminReply.Unavailable ? verdict : ask(new AdminRequest.Status());
             Health health = state instanceof AdminReply.Reports reports ? new Health(reports) : null;
             String trouble;

@@ -71,7 +71,7 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
      */
     public void saveEvenIfFull(String name, byte[] contents) {
         byte[] bytes = framed(contents);
-        int roomBytes = 4 * Integer.highestOneBit(bytes.length);
+        int roomBytes = roomFor(bytes);
         String spare = name + SPARE_SUFFIX;
         try {
             disk.replace(name, Arrays.copyOf(bytes, roomBytes));
@@ -92,6 +92,15 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
             disk.sync();
             overwrite(spare, new byte[1]);
         }
+    }
+
+    /** Whether a file with these contents has the room that {@link #saveEvenIfFull} gives it. Blocks. */
+    public boolean hasSpareRoom(String name, byte[] contents) {
+        return Math.min(disk.bytesOf(name), disk.bytesOf(name + SPARE_SUFFIX)) >= roomFor(framed(contents));
+    }
+
+    private static int roomFor(byte[] framed) {
+        return 4 * Integer.highestOneBit(framed.length);
     }
 
     private void overwrite(String name, byte[] bytes) {

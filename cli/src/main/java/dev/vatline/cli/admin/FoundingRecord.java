@@ -19,7 +19,7 @@ record FoundingRecord(Path file) {
     IllegalStateException refusal() {
         return new IllegalStateException(
                 "this cluster has been founded before, as " + file + " records, but its nodes have no data now."
-                        + " Stop them, put their data folders back or mount their volumes, and start them again. To start over with no data, add --again");
+                        + " Stop them, put their data folders back or mount their volumes, and start them again. To start over with no data, or if that founding was cut short, add --again");
     }
 
     /** The cluster exists either way, so a failure is only reported. */

@@ -58,7 +58,7 @@ public final class InitCommand implements Callable<Integer> {
                 System.out.println(ALREADY);
                 return 0;
             }
-            boolean isNew = inspector.found(limit, this::say);
+            boolean isNew = inspector.found(limit, this::say, record::save);
             record.save();
             System.out.println(isNew ? "Founded the cluster. It is serving." : ALREADY);
         }
@@ -74,7 +74,7 @@ public final class InitCommand implements Callable<Integer> {
         });
         if (!troubles.isEmpty()) {
             throw new IllegalStateException(
-                    "the cluster has run before, so nothing was changed: " + Labels.printable(troubles.getFirst()));
+                    "the cluster has run before, so nothing was changed (if its founding was cut short, add --again): " + Labels.printable(troubles.getFirst()));
         }
     }
 

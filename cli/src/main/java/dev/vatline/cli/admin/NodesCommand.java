@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ZoneWarnings;
@@ -124,9 +125,17 @@ public final class NodesCommand {
             @Parameters(arity = "1..*", paramLabel = "NAME", description = "As `vatline status` names it.")
                     List<String> names,
             @Mixin Operator operator) {
+        AdminReply.Reports status = operator.status();
         for (String name : names) {
-            operator.amend(new Amendment.Accept(name));
-            System.out.println("The data folder of " + name + " is accepted.");
+            if (status.clusterVersion() >= Versions.SECOND) {
+                operator.amend(new Amendment.Accept(name));
+                System.out.println("The data folder of " + name + " is accepted.");
+            } else if (status.map().named(name) == null) {
+                throw new IllegalArgumentException("the cluster has no node named " + Labels.printable(name));
+            } else {
+                // Its nodes may not know the request.
+                System.out.printf("At cluster version %d, the data folder of %s needs no accepting.%n", status.clusterVersion(), name);
+            }
         }
         return 0;
     }

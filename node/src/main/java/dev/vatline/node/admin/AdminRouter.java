@@ -7,6 +7,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
@@ -178,9 +179,11 @@ public final class AdminRouter {
                             .ifPresentOrElse(
                                     reason -> reply.accept(new AdminReply.Refused(reason)),
                                     () -> askGroup(proposal, Charter.KEEPERS, reply)));
-        } else if (amendment instanceof Amendment.Accept && self.clusterVersion() < Versions.SECOND) {
+        } else if (amendment instanceof Amendment.Accept(String name) && self.clusterVersion() < Versions.SECOND) {
             // That version accepts every folder, and its keepers may not know the request.
-            reply.accept(new AdminReply.Done());
+            reply.accept(self.map().named(name) == null
+                    ? new AdminReply.Refused("the cluster has no node named " + Labels.printable(name))
+                    : new AdminReply.Done());
         } else {
             askGroup(proposal, Charter.KEEPERS, reply);
         }

@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +81,7 @@ public final class MapLeader {
     private final LostVersions lost;
     private final FolderIds folderIds;
     private final Set<Integer> reporters = new HashSet<>();
+    private final Set<Integer> strangers = new HashSet<>();
     private boolean mayBeOld = true;
     private Charter latest;
     private int lastSummoned;
@@ -161,8 +163,12 @@ public final class MapLeader {
         }
     }
 
-    void reported(int node, PeerMessage.CheckIn checkIn) {
+    /** Whether the only keeper's log lacked the change that added a node. It is true once for each such node. */
+    boolean meetsStranger(int node) {
+        return strangers.remove(node);
+    }
 
+    void reported(int node, PeerMessage.CheckIn checkIn) {
         measurements.add(node, checkIn.load());
         measurements.add(node, checkIn.disk());
         roll.hasRoom(node, checkIn.roomForKernels());
@@ -411,9 +417,9 @@ public final class MapLeader {
         }
     }
 
-    /** Whether every other node has checked in. Any one of them may be the only one that was up during the last commits. */
+    /** Whether every other node has checked in from its own folder. Any one of them may be the only one that was up during the last commits. */
     private boolean isReminded() {
-        return self.map().members().stream().allMatch(node -> node.id() == self.id() || reporters.contains(node.id()));
+        return self.map().members().stream().map(Member::id).allMatch(node -> node == self.id() || (reporters.contains(node) && !folderIds.isNew(node)));
     }
 
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
@@ -448,6 +454,9 @@ public final class MapLeader {
         // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has
         // heard of.
         if (self.charter().version() > latest.version()) {
+            if (isAlone() && !records.isNew()) {
+                IntStream.range(latest.map().nodes().size(), self.map().nodes().size()).forEach(strangers::add);
+            }
             latest = self.charter();
             lost.suspect();
             latest.changes().forEach(auditLog::add);

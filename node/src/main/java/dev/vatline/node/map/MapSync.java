@@ -88,9 +88,10 @@ public final class MapSync implements MapLeader.Outlet {
     private final KernelPasts pasts;
     private final OwnFolder folder;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
+    private final int nodesAtStart;
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
-    private boolean hasFile;
+    private boolean hasRoomyFile;
     private int unansweredCheckIns;
     private long heardMillis;
     private long keepersTerm;
@@ -123,8 +124,10 @@ public final class MapSync implements MapLeader.Outlet {
         channels = peers.channels();
         routes = peers.routes();
         heardMillis = loop.steadyMillis();
-        hasFile = storage.load(Charter.FILE) != null;
-        self.setKnowsTokens(hasFile);
+        nodesAtStart = self.map().nodes().size();
+        byte[] saved = storage.load(Charter.FILE);
+        hasRoomyFile = saved != null && storage.hasSpareRoom(Charter.FILE, saved);
+        self.setKnowsTokens(saved != null);
     }
 
     /** Whether a group whose members have no history may be founded. Any loop may ask. */
@@ -209,6 +212,10 @@ public final class MapSync implements MapLeader.Outlet {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
                     keeper.reported(sender.node(), checkIn);
+                    // The log alone could have been cut short. If the map's file lacked the node too, the folder is old.
+                    if (keeper.meetsStranger(sender.node()) && sender.node() >= nodesAtStart) {
+                        pasts.hearStranger(checkIn.led());
+                    }
                 } else if (pasts.learn(checkIn.begun())) {
                     listener.charterChanged();
                 }
@@ -503,7 +510,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     private void save() {
         Charter charter = self.charter();
-        if (isSaving || !self.knowsTokens() || (hasFile && charter.version() == self.savedVersion())) {
+        if (isSaving || !self.knowsTokens() || (hasRoomyFile && charter.version() == self.savedVersion())) {
             return;
         }
         isSaving = true;
@@ -511,7 +518,7 @@ public final class MapSync implements MapLeader.Outlet {
             isSaving = false;
             warnIfFailed("save the cluster's map", failure);
             if (failure == null) {
-                hasFile = true;
+                hasRoomyFile = true;
                 self.saved(charter.version());
                 save();
             }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryCheck {
     private static final String AWAITS_MAP =
             "it waits for the map's leader to say how far it had come, since its folders may be old."
-                    + " With one replica, the kernels on the map's own node wait for every other node too."
+                    + " With one replica, the kernels on the map's own node wait for every other node too, each on its own or an accepted folder."
                     + " If the map and its nodes cannot be brought back, and these are the latest folders, see `vatline override --help`";
     private static final String AWAITS_TERM = "it waits for an election after an override";
     private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};
@@ -175,13 +175,26 @@ final class HistoryCheck {
                 || (known.term() == term
                         ? known.index() <= commitIndex
                         : known.term() < term && known.index() < firstIndex)) {
-            return null;
+            return behindStranger();
         }
         return new Loss(
                 "the map remembers entry %d in term %d, and term %d began at entry %d"
                         .formatted(known.index(), known.term(), term, firstIndex),
                 false,
                 Math.max(term, known.term()));
+    }
+
+    /** The kernel may have served since, and used the same terms and entries again, so those prove nothing. */
+    private @Nullable Loss behindStranger() {
+        Progress seen = pasts.seenByStranger(kernel);
+        if (seen == null || Replica.isOverrideBetween(seen.term(), term)) {
+            return null;
+        }
+        return new Loss(
+                "its folder is from before a node joined that remembers entry %d in term %d, so what it has answered from that folder may be wrong"
+                        .formatted(seen.index(), seen.term()),
+                false,
+                Math.max(term, seen.term()));
     }
 
     private void report(long commitIndex) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.vatline.client.Client;
+import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk;
@@ -12,6 +14,7 @@ import dev.vatline.simulator.node.Traffic.Tally;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +86,23 @@ class FillingDiskTest {
 
         assertThat(replicasOn(0)).isZero();
         assertThat(nodes.getFirst().disk().storage().groups()).isEmpty();
+    }
+
+    @Test
+    void soIsOneWhoseMapAnEarlierReleaseSaved() {
+        fill(50, nodes);
+        SimulatedNode node = nodes.getFirst();
+        node.crash();
+        Storage storage = node.disk().storage();
+        storage.save(Charter.FILE, Objects.requireNonNull(storage.load(Charter.FILE)));
+        storage.disk().delete(Charter.FILE + ".spare");
+        node.restart();
+        world.run(A_WHILE);
+
+        node.fillDisk(true);
+        world.run(A_WHILE);
+
+        assertThat(node.disk().storage().groups()).isEmpty();
     }
 
     @Test

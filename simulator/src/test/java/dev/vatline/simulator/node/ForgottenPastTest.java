@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
 class ForgottenPastTest {
@@ -290,6 +291,106 @@ class ForgottenPastTest {
         assertNeverServes(0);
         override(0, "east");
         assertThat(world.runUntil(() -> serves(0), A_WHILE)).isTrue();
+    }
+
+    @Test
+    void norByAWitnessWhoseVolumeIsNotMounted() {
+        Map<SimulatedNode, Image> volume = goBackBesideAnEmptyWitness(5);
+        assertNeverServes(0);
+
+        putBack(volume);
+        assertThat(problems()).anyMatch(problem -> problem.matches("kernel 0 .*has lost history.*"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 records no folders", withExceptions = AssertionError.class)
+    void norByOneAtVersionFour() {
+        var _ = goBackBesideAnEmptyWitness(4);
+        assertNeverServes(0);
+    }
+
+    /** Returns the witness's real folder. */
+    private Map<SimulatedNode, Image> goBackBesideAnEmptyWitness(int version) {
+        startInTheEast(2, version);
+        Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
+        commitOnTheKeeper(1);
+        Map<SimulatedNode, Image> volume = saveDisks(List.of(world.node("east-1")));
+        world.node("east-1").destroy();
+        putBack(old);
+        return volume;
+    }
+
+    @Test
+    void aWitnessOnAReplacedDiskCountsOnceItIsAccepted() {
+        startInTheEast(2, 5);
+        world.losePower();
+        world.node("east-1").destroy();
+        world.heal();
+        assertNeverServes(0);
+
+        new Operator(world, "east").amend(new Amendment.Accept("east-1"));
+
+        assertThat(world.runUntil(() -> serves(0), A_WHILE)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the folder names no node to wait for", withExceptions = AssertionError.class)
+    void aFolderFromBeforeTheClusterGrewServesNothing() {
+        goBackToBeforeTheClusterGrew();
+        assertNeverServes(0);
+    }
+
+    @ParameterizedTest(name = "it has restarted: {0}")
+    @ValueSource(booleans = {false, true})
+    void suchAFolderStopsOnceTheAddedNodesReturnUntilItIsOverridden(boolean hasRestarted) {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        if (hasRestarted) {
+            world.node("east-0").crash();
+            world.node("east-0").restart();
+        }
+
+        putBack(Map.of());
+        assertNeverServes(0);
+        world.losePower();
+        world.heal();
+        assertNeverServes(0);
+        assertThat(problems()).anyMatch(problem -> problem.matches("kernel 0 .*has lost history.*"));
+
+        override(0, "east");
+        world.run(A_WHILE);
+        assertThat(serves(0)).isTrue();
+    }
+
+    private void goBackToBeforeTheClusterGrew() {
+        startInTheEast(1, 5);
+        SimulatedNode keeper = world.node("east-0");
+        keeper.crash();
+        Image old = keeper.saveDisk();
+        keeper.restart();
+        world.run(A_WHILE);
+        for (String name : List.of("east-1", "east-2")) {
+            world.startNode(name, "east");
+            new Operator(world, "east").amend(new Amendment.Add(name, "east", Host.addressOf(name)));
+        }
+        commitOnTheKeeper(1);
+        world.losePower();
+        keeper.restoreDisk(old);
+        keeper.restart();
+    }
+
+    private void startInTheEast(int nodes, int version) {
+        world = World.plan().regions("east").nodesPerRegion(nodes).replicas(1).clusterVersion(version).start();
+        world.run(A_WHILE);
+    }
+
+    private void commitOnTheKeeper(int sessions) {
+        for (int i = 0; i < sessions; i++) {
+            try (Client client = world.clientProcess("caller-" + clients++, "east", options -> options.onKernel(0)).client()) {
+                client.kernel();
+            }
+        }
+        world.run(A_WHILE);
     }
 
     /** The map's answer comes before the version that it speaks of. */

@@ -224,12 +224,13 @@ class WrongFolderTest {
     }
 
     /** Its only old node is away just when the move would end. */
-    @Test
-    void aMoveThatCannotGoBackYetDoesNotEnd() {
-        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+    @ParameterizedTest(name = "version {0}")
+    @ValueSource(ints = {4, 5})
+    void aMoveThatCannotGoBackYetDoesNotEnd(int version) {
+        start(World.plan().clusterVersion(version).nodesPerRegion(2).replicas(1), 2);
         SimulatedNode source = world.leaderOf(kernel);
         SimulatedNode target = world.leaderOf(kernel + 1);
-        Image real = moveWithNoWayBack(source, target);
+        Image real = moveWithNoWayBack(source, target, version);
 
         putBack(List.of(), List.of());
         assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
@@ -240,16 +241,26 @@ class WrongFolderTest {
 
     @Test
     void itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
-        start(World.plan().nodesPerRegion(2).replicas(1), 2);
+        putTheRealFolderBackFirst(5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 records no folders, so its log hands it over", withExceptions = AssertionError.class)
+    void soItDoesAtVersionFour() {
+        putTheRealFolderBackFirst(4);
+    }
+
+    private void putTheRealFolderBackFirst(int version) {
+        start(World.plan().clusterVersion(version).nodesPerRegion(2).replicas(1), 2);
         SimulatedNode target = world.leaderOf(kernel + 1);
 
-        putBack(target, moveWithNoWayBack(world.leaderOf(kernel), target));
+        putBack(target, moveWithNoWayBack(world.leaderOf(kernel), target, version));
 
         assertThat(serves()).isTrue();
     }
 
     /** Returns the target's real folder. */
-    private Image moveWithNoWayBack(SimulatedNode source, SimulatedNode target) {
+    private Image moveWithNoWayBack(SimulatedNode source, SimulatedNode target, int version) {
         target.crash();
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
@@ -263,7 +274,7 @@ class WrongFolderTest {
         source.restart();
         assertThat(world.runUntil(() -> target.drivers().stream().anyMatch(each -> each.id() == kernel), A_WHILE))
                 .as("it is handed over")
-                .isFalse();
+                .isEqualTo(version == 4);
         source.crash();
         outside.mend();
         world.run(A_WHILE);
@@ -375,6 +386,8 @@ class WrongFolderTest {
             assertThat(operator.health().problems().getFirst()).contains("vatline nodes accept west-1");
         }
 
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Accept("nobody"))))
+                .isEqualTo(new AdminReply.Refused("the cluster has no node named nobody"));
         operator.amend(new Amendment.Accept("west-1"));
 
         operator.await(reports -> reports.map().hasRemoved("west-0"));
