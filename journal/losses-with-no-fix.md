@@ -21,7 +21,7 @@ A cluster has one node. It stops, and its folder is copied. Later it starts on t
 2. In between it ran, gained two nodes and confirmed calls. Those nodes are down now.
 
 Its folder and configuration are the same in both, and name no node to wait for. It must serve in the first, or no cluster of one could restart, and must not in the second.
-Once an added node returns, [the kernels stop and say why](bugs/old-folder-outlived-added-witnesses.md).
+Once an added node returns, [the kernels stop and say why](bugs/old-folder-outlived-added-witnesses.md), unless the map has been changed meanwhile.
 
 ## Two lost disks of three
 

@@ -74,7 +74,8 @@ public final class InitCommand implements Callable<Integer> {
         });
         if (!troubles.isEmpty()) {
             throw new IllegalStateException(
-                    "the cluster has run before, so nothing was changed (if its founding was cut short, add --again): " + Labels.printable(troubles.getFirst()));
+                    "the cluster has run before, so nothing was changed (if its founding was cut short, add --again): "
+                            + Labels.printable(troubles.getFirst()));
         }
     }
 

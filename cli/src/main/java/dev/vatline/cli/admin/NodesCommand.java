@@ -134,7 +134,9 @@ public final class NodesCommand {
                 throw new IllegalArgumentException("the cluster has no node named " + Labels.printable(name));
             } else {
                 // Its nodes may not know the request.
-                System.out.printf("At cluster version %d, the data folder of %s needs no accepting.%n", status.clusterVersion(), name);
+                System.out.printf(
+                        "At cluster version %d, the data folder of %s needs no accepting.%n",
+                        status.clusterVersion(), name);
             }
         }
         return 0;

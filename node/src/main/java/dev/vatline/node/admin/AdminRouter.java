@@ -181,9 +181,10 @@ public final class AdminRouter {
                                     () -> askGroup(proposal, Charter.KEEPERS, reply)));
         } else if (amendment instanceof Amendment.Accept(String name) && self.clusterVersion() < Versions.SECOND) {
             // That version accepts every folder, and its keepers may not know the request.
-            reply.accept(self.map().named(name) == null
-                    ? new AdminReply.Refused("the cluster has no node named " + Labels.printable(name))
-                    : new AdminReply.Done());
+            reply.accept(
+                    self.map().named(name) == null
+                            ? new AdminReply.Refused("the cluster has no node named " + Labels.printable(name))
+                            : new AdminReply.Done());
         } else {
             askGroup(proposal, Charter.KEEPERS, reply);
         }

@@ -419,7 +419,9 @@ public final class MapLeader {
 
     /** Whether every other node has checked in from its own folder. Any one of them may be the only one that was up during the last commits. */
     private boolean isReminded() {
-        return self.map().members().stream().map(Member::id).allMatch(node -> node == self.id() || (reporters.contains(node) && !folderIds.isNew(node)));
+        return self.map().members().stream()
+                .map(Member::id)
+                .allMatch(node -> node == self.id() || (reporters.contains(node) && !folderIds.isNew(node)));
     }
 
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */
@@ -455,7 +457,8 @@ public final class MapLeader {
         // heard of.
         if (self.charter().version() > latest.version()) {
             if (isAlone() && !records.isNew()) {
-                IntStream.range(latest.map().nodes().size(), self.map().nodes().size()).forEach(strangers::add);
+                IntStream.range(latest.map().nodes().size(), self.map().nodes().size())
+                        .forEach(strangers::add);
             }
             latest = self.charter();
             lost.suspect();

@@ -212,7 +212,8 @@ public final class MapSync implements MapLeader.Outlet {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
                     keeper.reported(sender.node(), checkIn);
-                    // The log alone could have been cut short. If the map's file lacked the node too, the folder is old.
+                    // The log alone could have been cut short. If the map's file lacked the node too, the folder is
+                    // old.
                     if (keeper.meetsStranger(sender.node()) && sender.node() >= nodesAtStart) {
                         pasts.hearStranger(checkIn.led());
                     }

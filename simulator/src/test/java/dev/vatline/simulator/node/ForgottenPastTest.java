@@ -362,6 +362,21 @@ class ForgottenPastTest {
         assertThat(serves(0)).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "its map outranks the added nodes', so they are never heard",
+            withExceptions = AssertionError.class)
+    void itAlsoStopsIfItsMapHasChangedMeanwhile() {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        world.startNode("east-3", "east");
+        new Operator(world, "east").amend(new Amendment.Add("east-3", "east", Host.addressOf("east-3")));
+
+        putBack(Map.of());
+
+        assertNeverServes(0);
+    }
+
     private void goBackToBeforeTheClusterGrew() {
         startInTheEast(1, 5);
         SimulatedNode keeper = world.node("east-0");
@@ -380,13 +395,19 @@ class ForgottenPastTest {
     }
 
     private void startInTheEast(int nodes, int version) {
-        world = World.plan().regions("east").nodesPerRegion(nodes).replicas(1).clusterVersion(version).start();
+        world = World.plan()
+                .regions("east")
+                .nodesPerRegion(nodes)
+                .replicas(1)
+                .clusterVersion(version)
+                .start();
         world.run(A_WHILE);
     }
 
     private void commitOnTheKeeper(int sessions) {
         for (int i = 0; i < sessions; i++) {
-            try (Client client = world.clientProcess("caller-" + clients++, "east", options -> options.onKernel(0)).client()) {
+            try (Client client = world.clientProcess("caller-" + clients++, "east", options -> options.onKernel(0))
+                    .client()) {
                 client.kernel();
             }
         }

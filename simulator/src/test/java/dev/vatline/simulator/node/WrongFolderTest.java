@@ -245,7 +245,9 @@ class WrongFolderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "version 4 records no folders, so its log hands it over", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "version 4 records no folders, so its log hands it over",
+            withExceptions = AssertionError.class)
     void soItDoesAtVersionFour() {
         putTheRealFolderBackFirst(4);
     }
