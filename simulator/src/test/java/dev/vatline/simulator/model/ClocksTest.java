@@ -215,8 +215,7 @@ class ClocksTest {
         world.node(last).restart();
         assertThat(world.runUntil(() -> !world.node("east-1").drivers().isEmpty(), Duration.ofSeconds(30)))
                 .isTrue();
-        // The only keeper's own kernel also waits for half of the other nodes.
-        world.node("west-3").restart();
+        overrideTheKeepersKernel();
         assertThat(notes()).hasSize(2);
         assertOnTime();
     }
@@ -695,6 +694,9 @@ class ClocksTest {
             node.setClockError(Duration.ofDays(days));
             node.restart();
         }
+        if (nodes > 1) {
+            overrideTheKeepersKernel();
+        }
         client.await(client.once("invoice-2", () -> noter.note("paid again")));
         world.heal();
         world.run(Duration.ofSeconds(45));
@@ -801,6 +803,13 @@ class ClocksTest {
 
     private Promise<Void> pay() {
         return client.once("invoice-1", () -> desk.note("paid"));
+    }
+
+    /** The only keeper's own kernel also waits for every other node, since its folder may be old. */
+    private void overrideTheKeepersKernel() {
+        world.run(Duration.ofSeconds(5));
+        world.await(world.operator("east").ask(new AdminRequest.OverrideGate(0)))
+                .expect(AdminReply.Done.class);
     }
 
     private void outage(Duration time) {

@@ -12,6 +12,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -208,6 +209,10 @@ final class Stage {
                 up.forEach(SimulatedNode::losePower);
                 up.forEach(SimulatedNode::restart);
                 world.run(Duration.ofSeconds(3));
+                if (up.size() < world.nodes().size()) {
+                    // The director's kernel is beside the map, so it would wait for the stopped node. No actor's does.
+                    world.await(world.operator(DIRECTOR).ask(new AdminRequest.OverrideGate(0)));
+                }
             }
         }
     }
