@@ -10,11 +10,11 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
-import dev.vatline.simulator.network.Weather;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +43,7 @@ class SpreadTest {
     private final Tally south = client.await(Traffic.create(client, "south", SOUTH_KERNEL));
     private long number;
     private long copiedPackets;
+    private double loss;
 
     @Test
     void aCallAroundTheRegionsWaitsForNoCommit() {
@@ -148,13 +149,25 @@ class SpreadTest {
                 copiedPackets += copy.packets().size();
             }
         });
+        holdUpLostPackets();
         long calm = copiedPacketsAfter(5);
 
-        world.network().setWeather(new Weather(Duration.ZERO, 0, 0, 0.05));
+        loss = 0.05;
         assertThat(copiedPacketsAfter(20)).isGreaterThan(5 * calm);
 
-        world.heal();
+        loss = 0;
         assertThat(copiedPacketsAfter(35)).isLessThan(2 * calm);
+    }
+
+    /** As with TCP, a packet that is lost between regions comes late, and all behind it on its connection wait. */
+    private void holdUpLostPackets() {
+        SplittableRandom random = new SplittableRandom(1);
+        world.network().tap((from, to, packet) -> {
+            if (!from.region().equals(to.region())) {
+                boolean isLost = PeerMessage.isDatagram(packet) && random.nextDouble() < loss;
+                world.network().setDelay(from, to, Duration.ofMillis(40 + (isLost ? random.nextLong(150) : 0)));
+            }
+        });
     }
 
     /** How many packets are copied in two seconds, after this many seconds of calls. */
