@@ -22,7 +22,7 @@ Nine nodes had eight or ten cores of a quiet machine, and the builds took turns.
 A busy leader is overdue after 60 ms, and a quiet one after its heartbeat's 220. So a quiet kernel is replaced up to 0.2 s later than a busy one. Between regions nothing has changed.
 
 A pause of 0.2 s is rare on a healthy machine, and common on a crowded one. So a node waits four times its longest recent stall, which fades in seconds, or one and a half times one that it remembers for minutes.
-It learns from its own timers and from late answers. The hint is ignored while elections are backing off. A first long pause with no warning still costs one election.
+It learns from its own timers, from late answers, and from [a ping to the other follower](bugs/flooded-followers-deposed-their-leader.md). The hint is ignored while elections are backing off. A first long pause with no warning still costs one election.
 `pause` and `slow-node` each had exactly one election in every run. There was no run of an hour on separate machines.
 
 **A collector's pause** cannot be told from a process that has stopped, since the machine acknowledges packets in both. Waiting 0.1 s longer for such a machine would miss the aim for `pause`, so nothing was changed.

@@ -58,7 +58,7 @@ public final class ControlPath implements Channels.Events {
         this.self = self;
         this.replicas = replicas;
         channels = new Channels(loop, 0, self, incarnations, dialer, random, this, false);
-        checks = new LifeChecks(loop, self, channels);
+        checks = new LifeChecks(loop, self, channels, this::witnessesOf);
     }
 
     public Channels channels() {
@@ -98,6 +98,9 @@ public final class ControlPath implements Channels.Events {
     @Override
     public void received(Sender sender, PeerMessage message) {
         checks.heard(sender.node());
+        if (message instanceof PeerMessage.Here) {
+            checks.answered(sender.node());
+        }
         if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
             sender.reply(new PeerMessage.Excuse(excuse.group(), false));
         }
@@ -142,6 +145,16 @@ public final class ControlPath implements Channels.Events {
                 .distinct()
                 .filter(holder -> holder != self.id())
                 .forEach(holder -> channels.send(holder, Lane.CONTROL, message, false));
+    }
+
+    /** The other holders of the groups that this node shares with one. */
+    private List<Integer> witnessesOf(int node) {
+        return seats.stream()
+                .filter(seat -> seat.holders().contains(node))
+                .flatMap(seat -> seat.holders().stream())
+                .distinct()
+                .filter(holder -> holder != self.id() && holder != node)
+                .toList();
     }
 
     /** On the watched loop. */
