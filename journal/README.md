@@ -35,6 +35,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
+| [Folders' ids](folder-ids.md) | Telling a node's own data folder from a bare mount point |
 | [Bounded steps](bounded-steps.md) | Each scan that could grow with the data, and its bound |
 | [Streams](streams.md) | Leaving answers at their homes, so that a delay makes no frame too large |
 

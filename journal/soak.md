@@ -101,3 +101,5 @@ The swings were a fault of the system. Checkpoints come every half minute at thi
 
 While a member is away, a follower now keeps up to 128 MiB, as its leader does. Under a leader of 0.4.0 it keeps nothing for one that has been silent for ten seconds, so a change of leader then may cost a snapshot.
 The soak also judges the spared nodes' resident memory, by the same 10%.
+
+The hour then passed at 317409f9, with seed 1: 197 faults, and 683,952 outcomes checked. Disks held 107 MB early and 103 MB late, and at most 501 MB. That was before compaction went by levels.

@@ -30,16 +30,23 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A change whose program's shard was lost stayed half made](staged-jar-of-a-lost-shard.md)
 - [A client hung for good when one call passed very many settled results](many-results-hung-a-client.md)
 - [A client read its own promise as plain data](clients-own-promise-had-no-type.md)
+- [A client that was cut off just as it opened lost its session](client-cut-off-as-it-opened.md)
 - [A client's one-way call could be refused without a trace](refused-one-way-call-unlisted.md)
 - [A client's own promise showed later changes to its value](own-promise-shared-its-value.md)
 - [A client's trace depth stopped a link](trace-depth-stops-a-link.md)
 - [A closed client's empty session stayed for ten minutes](empty-session-stayed.md)
 - [A confirmed call was dropped as a repeat, after two old disks beside a replica that lagged](lagging-leader-dropped-calls.md)
+- [A constructor that only checks was taken for one that copies](checking-constructor-was-taken-to-copy.md)
+- [A constructor's loop over constants excused an empty table](constant-loop-excused-an-empty-table.md)
 - [A constructor's statements ran on old objects, out of order](constructor-statements-ran.md)
+- [A counter in a later release of a listed library was not noticed](listed-librarys-new-counter.md)
 - [A cut read all of its vat's waits in one step](cut-read-all-waits.md)
 - [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](long-loops-and-streams.md)
+- [A dead process's second late attach shut a newer one out](second-late-attach-shut-out-a-process.md)
+- [A decimal that JavaScript sends back as plain data is text](decimal-comes-back-as-text.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](deployed-caches-no-longer-loaded.md)
 - [A deposit that a full vat refused was not refunded](a-full-vats-refusal-was-not-refunded.md)
+- [A disk with no room kept the replicas that had left it](full-disk-kept-replicas-that-had-left.md)
 - [A dismissal or retry that had been done was reported as not done](repeated-decision-counted-nothing.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](displaced-processes-were-forgotten.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](failed-promise-in-a-page.md)
@@ -54,10 +61,13 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A few large results at once ran a node out of heap](large-results-ended-a-node.md)
 - [A field or a table that was renamed on the class path started afresh](class-path-renames.md)
 - [A field that a release removed and added again did not count as late](field-that-came-back.md)
+- [A folder from before a cluster grew went on serving](old-folder-outlived-added-witnesses.md)
 - [A follower never caught up while its packets were reordered](follower-never-caught-up.md)
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
+- [A full vat could not be read after an upgrade](full-vat-after-an-upgrade.md)
 - [A guessed timer cancelled any step of its vat](timers-could-be-guessed.md)
 - [A hung disk stopped a kernel that had two sound replicas](hung-disk-stopped-a-kernel.md)
+- [A kernel moved onto a bare mount point that no kernel gave away](kernels-were-hidden-on-new-folders.md)
 - [A kernel moved onto an abandoned node, which then drained for ever](a-kernel-moved-onto-an-abandoned-node.md)
 - [A kernel on an empty disk could not be abandoned if its node also had the map](empty-kernel-could-not-be-abandoned.md)
 - [A kernel ran out of names after 134 million sessions](sessions-use-up-names.md)
@@ -73,12 +83,14 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A kernel threw when a convoy halted in a place that a cycle had broken](convoy-halted-in-a-broken-place.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](heir-was-dead.md)
 - [A kernel's only replica was moved onto a node whose volume was not mounted](kernel-moved-onto-a-wrong-folder.md)
+- [A key answered a request whose map was in another order](key-ignored-an-order.md)
 - [A key that the first release saved answered any request](first-release-key-answered-anything.md)
 - [A keyed POST got 500 when its session ended](keyed-post-got-500.md)
 - [A keyed POST that was too large was told to try again for ever](too-large-post-was-retried.md)
 - [A keyed POST whose outcome was unknown was retried until it ran again](keyed-post-retried-until-it-ran-again.md)
 - [A keyed POST's failure was listed nowhere if its caller had gone](keyed-failure-unlisted.md)
 - [A keyed call that waited through `abandon` could run twice](lost-key-outlived-by-its-call.md)
+- [A killed compaction could keep a disk full](killed-compaction-kept-a-disk-full.md)
 - [A killed node's trial of its folder wrote on](a-killed-nodes-trial-wrote-on.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A large value never crossed a slow link](slow-link-looks-dead.md)
@@ -87,14 +99,18 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A line that had waited at the gate for two seconds then moved many times slower](old-line-at-the-gate-moved-slowly.md)
 - [A list that a field shared with a record came back as two](constructor-split-a-shared-list.md)
 - [A local restore refused the backup of a spread cluster with a retired region](local-restore-after-a-retired-region.md)
+- [A lone keeper was cleared by a node on an empty folder](lone-keeper-trusted-an-empty-witness.md)
+- [A lone keeper was cleared by nodes that had been down](lone-keeper-trusted-stale-witnesses.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](lone-replica-dropped-a-damaged-write.md)
 - [A loop that forwarded resolvers across kernels took quadratic time](probes-trailed-a-loop.md)
 - [A loop that went round five or more kernels still failed with `PathTooLong`](long-paths-over-many-kernels.md)
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
 - [A loss during a merge took a healthy heir and its vats with it](lost-retiring-kernel-took-its-heir.md)
 - [A lost session's keyed call could run again while its result was still undecided](lost-session-outlived-by-its-result.md)
+- [A map passed for a reference in an export](map-passed-for-a-reference-in-an-export.md)
 - [A map that was made again founded a kernel for the second time](remade-map-founded-a-kernel-again.md)
 - [A map's keys could not be migrated from strings](map-keys-not-migrated.md)
+- [A message over 32 MiB was refused alone, and the calls behind it ran](a-message-over-its-limit-left-a-gap.md)
 - [A missing part of a result said that its call had not run](missing-part-said-not-run.md)
 - [A move between kernels whose times differ upset timers](move-between-different-times.md)
 - [A move does not settle behind another vat's call that was relayed to a silent kernel](move-settles-behind-a-relayed-frame.md)
@@ -104,6 +120,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A move or an upgrade parked the first release's reordered `EnumSet`](move-parks-a-first-release-set.md)
 - [A move ran timers out of order](move-reordered-timers.md)
 - [A move's frames met the copy that their target was dropping](frames-met-a-half-dropped-copy.md)
+- [A move's last step read every seam, however many had come](a-cut-read-every-seam.md)
 - [A moved vat switched early when an upgrade was repeated](moved-vat-switched-early.md)
 - [A moved vat's backlog from the second release was counted for ever](backlog-left-behind-by-a-move.md)
 - [A narrow window doubled several times before any credit could close it](window-opens-ahead-of-its-credits.md)
@@ -113,27 +130,31 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A new cluster asked for an override when its only joined founder was damaged](damaged-founder-looked-old.md)
 - [A new kernel, or a replica's move, waited for a dead node for ever](changes-waited-for-a-dead-node.md)
 - [A node that came back late had a retry parked again](late-accusation-parked-a-retry.md)
+- [A node that only a lost map had added went on serving](forgotten-node-was-not-told.md)
 - [A node that returned after an override undid the map's later changes](returning-node-undid-the-map.md)
 - [A node that was restored again was locked out](half-restored-node-was-locked-out.md)
 - [A node took a renewed certificate that no handshake could use](renewal-with-an-unusable-key.md)
+- [A node whose disk had failed could not be drained](failed-disk-could-not-be-drained.md)
 - [A node with `max_clients` clients posted nothing](full-node-posted-nothing.md)
 - [A node with a full heap took two minutes to exit](full-heap-took-minutes-to-exit.md)
 - [A pause gave one promise of a stream two outcomes](a-pause-gave-a-promise-two-outcomes.md)
 - [A pause of a few seconds and then one lost machine stopped a kernel](pause-cost-a-vote.md)
 - [A placed vat moved with no `--force` once its shard had been abandoned](placement-lost-with-its-shard.md)
-- [A planned stop threw away the answers of posts under way](planned-stop-dropped-posts.md)
 - [A post that got 200 under an odd or large head was repeated for ever](odd-head-was-no-reply.md)
 - [A preview that was let go and came again wedged its session](preview-shown-twice.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](lost-history-of-a-program.md)
 - [A promise retired early when a move's source was lost](count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](frame-storm-during-a-merge.md)
 - [A promise that settled before an upgrade reached the web unmigrated](old-result-reaches-the-web-unmigrated.md)
+- [A quota went by a sample of rows, and left keys out](quota-went-by-a-sample.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](call-to-a-kernel-that-does-not-exist.md)
 - [A record from the web was silently changed by its constructor](web-record-is-rounded.md)
+- [A record that a vat held as an `Object` was migrated as another](held-record-is-migrated-as-another.md)
 - [A record that a vat kept as an `Object` skipped its migration](record-in-plain-data-skips-its-migration.md)
 - [A record that replaced a sealed interface read a debit as a credit](sealed-case-skipped-a-migration.md)
 - [A record that replaced one in the same form was not converted](replaced-record-not-converted.md)
 - [A reference exported under a narrow interface gave the whole object](narrow-export-gave-whole-object.md)
+- [A reference that a client was shown could break, though its object survived](a-previewed-reference-broke.md)
 - [A refused call vanished if its result was ignored](ignored-refusal-vanished.md)
 - [A refused call vanished if its result was let go at once](refusal-after-a-release.md)
 - [A region that was lost during `placement spread` could not be abandoned](loss-while-spreading.md)
@@ -148,6 +169,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A retiring kernel's clients waited for the map during a merge](clients-wait-for-the-map-during-a-merge.md)
 - [A retried failure ended a live vat](retry-ended-a-live-vat.md)
 - [A retry of `once` waits for a promise that only the dead process would have had decided](retry-waits-for-a-dead-process.md)
+- [A retry on a lane that a vat handed out was said not to have run](retry-on-a-given-lane-said-not-run.md)
 - [A reused key took a token's limits off its lookups](stand-in-dropped-a-grant.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](long-ring-of-neighbours.md)
@@ -167,6 +189,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A small packet or value filled a node's heap](small-input-fills-the-heap.md)
 - [A small saved call was refused because its promise settled while it waited](a-waiting-call-outgrew-its-frame.md)
 - [A stage that had completed could not be passed inside `together`](stage-in-a-block-is-released.md)
+- [A stalled checkpoint stopped a kernel](stalled-checkpoint-stopped-a-kernel.md)
 - [A stalled disk let a new kernel start while its absent founder had a vote](slow-founder-opened-the-window.md)
 - [A statement of a constructor with no parameters ran before a migration](constructor-with-no-parameters.md)
 - [A step found a `Promise.failed` unsettled](a-failed-promise-read-as-unsettled.md)
@@ -174,15 +197,21 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A step that got another program's new constant was used up](another-programs-new-constant.md)
 - [A step that touched many saved values ran each leader out of heap](steps-that-touch-many-values.md)
 - [A step that waited again after an upgrade failed on an older result](step-that-waited-again.md)
+- [A surge went on for up to half a second, because none of its calls was sampled](other-frames-took-the-samples.md)
+- [A survey filled the heap of `abandon`](a-survey-filled-the-heap.md)
 - [A surviving vat answered `Abandoned`](survivor-answers-abandoned.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
 - [A timer that rang in a retiring kernel crashed its heir](timer-withdrawn-twice-after-a-merge.md)
 - [A token that could only deploy brought trusted code back](deployer-brought-trusted-code-back.md)
 - [A torn first checkpoint stopped a lone replica](torn-first-checkpoint.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
+- [A true retry of the second release's key for a set of alike items got `UNKNOWN`](old-key-of-alike-items-lost-its-result.md)
+- [A true retry was refused in some JVMs](true-retry-depended-on-the-jvm.md)
+- [A turn counted twice after an override of the map](map-lost-the-aborted-batches.md)
 - [A turn failed if it held one collection as two types](shared-as-a-wider-type.md)
 - [A turn in which many steps awaited the same promises ended two nodes](many-steps-awaited-many-promises.md)
 - [A turn saved state that no turn could read](saved-but-unreadable.md)
+- [A turn that cancelled many joins touched all their promises at once](cancelled-joins-filled-a-batch.md)
 - [A turn that dropped a million references ended its node](dropping-many-references.md)
 - [A turn that its machine held up was undone](a-held-up-turn-was-undone.md)
 - [A turn that sent or saved too many references ended its node](a-turn-with-too-many-references.md)
@@ -190,16 +219,21 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A turn with a large value could end leader after leader, and was never parked](held-turn-was-never-accused.md)
 - [A turn with a large value put its vat's timers out of order](held-turns-reordered-timers.md)
 - [A turn within the limit on copies filled the heap, if the promises lived in its own kernel](copies-of-a-kernels-own-promises.md)
+- [A turn's frames for its own kernel took three rows each, in one batch](a-turns-local-frames-filled-its-batch.md)
 - [A turn's garbage got it blamed for a full heap](garbage-blamed-for-a-full-heap.md)
 - [A vat that moved twice during one command was not listed](vat-that-moved-twice-was-not-listed.md)
 - [A vat went back to the old version when it moved](move-undid-upgrade.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
+- [A waiting call kept only 16 links of a small stream](a-waiting-call-kept-too-little.md)
+- [A waiting call took in a long stream in one step](a-waiting-call-took-a-stream-in-one-step.md)
 - [A watcher stayed for each result that was let go early](watchers-of-results-let-go.md)
 - [A web call that waited across an upgrade skipped its migration](waiting-web-call-skips-its-migration.md)
 - [A worker ran more calls at once than its limit](worker-ran-past-its-limit.md)
 - [A worker that released an argument failed other calls for good](worker-release-failed-other-calls.md)
+- [A worker was taken for dead during a slow upload](upload-silenced-a-worker.md)
 - [A worker's answer overtook the calls that its method had sent](answer-overtook-its-methods-calls.md)
+- [A worker's message passed any list of methods](workers-message-passed-any-list-of-methods.md)
 - [A wrapper hid a collection's order, bound and sharing](wrappers-hid-rules.md)
 - [A wrong `authority.pem` stopped a node's web port](wrong-authority-stopped-the-web-port.md)
 - [A wrong clock ended the refusal of lost keys](wrong-clock-freed-lost-keys.md)
@@ -216,6 +250,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [After a restart, `once` on a service said that a payment had not run](once-on-a-service-said-not-run.md)
 - [After a restart, a call overtook the repeated `once` before it](call-overtook-a-repeat.md)
 - [After a restore, a call that was on its way to a service got a new key](restored-call-got-a-new-key.md)
+- [After a restore, a call to a client got a new id, or was said not to have run](restore-misreported-calls-to-clients.md)
 - [After a restore, a service said that a call had not run](restored-service-said-not-run.md)
 - [After a rollback a feed dropped components, and parked its object](feed-after-rollback.md)
 - [After a rollback, a payment took on another's payee](row-inherited-a-component.md)
@@ -229,10 +264,15 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [After any `abandon`, long loops failed with `PathTooLong` for good](long-paths-after-a-loss.md)
 - [An XML reader's features let a document read the node's files](xml-features-read-files.md)
 - [An `Optional` that a constructor's helper set was empty in old objects](optional-set-by-a-helper.md)
+- [An `init` that timed out left no note](init-timed-out-with-no-note.md)
 - [An added component with a check made old records unreadable](added-component-with-a-check.md)
 - [An added field's value depended on when an object next had a turn](first-values.md)
 - [An added kernel needed an override if it lost a disk before its third founder had joined](absent-founder-looked-wiped.md)
+- [An answer overtook a keyed request that its method had sent](answer-overtook-a-held-request.md)
+- [An answer that was larger than a packet ended its worker's client](large-answer-ended-its-worker.md)
+- [An answer waited for a request that needed it](answer-waited-for-what-needed-it.md)
 - [An assignment to a table's field was undone, and some values came back different](saves-that-did-not-last.md)
+- [An attempt that was given up took effect after later calls of its lane](given-up-attempt-ran-late.md)
 - [An edited map was migrated again](edited-map-is-migrated-again.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](effect-outlived-its-cause.md)
 - [An exception could be renamed with no mark, and a refund was missed](exception-renamed-with-no-mark.md)
@@ -240,6 +280,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An expired session's name is never freed](session-names-are-never-freed.md)
 - [An export hid a record's form](export-hides-forms.md)
 - [An export left out a call that an operator had retried](export-missed-a-retried-call.md)
+- [An export left out failures that were kept for a retry](export-left-out-kept-failures.md)
 - [An export left out the calls that waited in a service](export-left-out-carried-calls.md)
 - [An idempotency key expired while its call still waited](key-expires-while-its-call-waits.md)
 - [An idle Java client did not list a refused call whose result it had ignored](idle-client-hid-a-refusal.md)
@@ -249,16 +290,21 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An object took no call again, though nothing was parked](stalled-call-never-woken.md)
 - [An object's broken reference to itself mended without `renew`](a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](migration-reads-zero.md)
+- [An old folder served a kernel that had moved away](proof-from-a-newer-map.md)
+- [An old key gave a narrower token its reference](old-key-gave-a-narrower-token-its-reference.md)
 - [An old record had another value at each reading](component-filled-from-the-clock.md)
 - [An older key answered another request that had a completed stage or a set of alike items](older-key-answers-another-request.md)
 - [An older process took a named session from a newer one](slow-start-took-a-session-back.md)
 - [An override answered "done", and the kernel stayed down](override-did-not-resume.md)
 - [An override split a kernel in two if the cut was recent](a-recent-cut-split-a-kernel.md)
+- [An override went ahead though the missing node could be reached](override-ignored-who-reached-a-node.md)
 - [An overtaken move could not go back, or to a region that it was leaving](overtaken-moves.md)
 - [An upgrade skipped a nested migration, rounded saved values or left a new field at zero](upgrades-change-values.md)
 - [An upgrade that failed at `abandon` still ran](change-of-program-at-abandon.md)
 - [An upgrade with a migration put null into old records](null-in-an-earlier-form.md)
+- [An upgraded node had no room to save its map](upgraded-map-had-no-spare.md)
 - [Answers to POSTs that nobody read could end a node](unread-answers-end-a-node.md)
+- [Any election restarted a whole backup](an-election-restarted-a-backup.md)
 - [Any migration let a field that only the constructor sets start as zero](migration-left-a-field-unset.md)
 - [Any migration let a table that the constructor fills stay empty](new-table-stayed-empty.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
@@ -268,17 +314,24 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Calls through the gateway can wait for each other for ever](javascript-calls-wait-for-each-other.md)
 - [Calls waited for objects that no process would take up](calls-wait-for-a-closed-client.md)
 - [Checkpoints that the second release wrote did not open](released-checkpoints-did-not-open.md)
+- [Compaction filled disks that were not nearly full](compaction-filled-disks.md)
 - [Confirmed calls were dropped as repeats, after old folders or a change of leader](new-calls-took-lost-numbers.md)
 - [Damage beside an empty disk asked for an override, though nothing could be lost](damage-beside-an-empty-disk.md)
 - [Diagnosis asked abandoned kernels, and cycles were then never collected](diagnosis-asked-abandoned-kernels.md)
 - [Does a call on `p.get()` come through the resolution?](resolution-first-and-plain-values.md)
 - [Draining a queue that its row no longer had failed the turn](harmless-drain-was-refused.md)
 - [Dropped references past the first 1,024 waited for an unrelated cut to heal](put-off-drops-waited-for-a-cut.md)
+- [Entries of the audit log were lost with their group](audit-entries-were-lost-with-their-group.md)
+- [Every three seconds, vats that used the time waited a round trip](time-lapsed-under-steady-use.md)
+- [Failures, or values that shared a promise, still outgrew a frame](failures-and-shared-promises-outgrew-a-frame.md)
 - [Five limits that were weighed and left](bounds-that-stay-open.md)
+- [Folders that went back by moments gave out the same ids](ids-came-again-from-old-folders.md)
 - [Founders that all started on empty folders founded a new, empty cluster](empty-folders-founded-a-new-cluster.md)
 - [Founders that could not write spares founded a new, empty cluster](founders-without-spares.md)
 - [Four things that still depended on an abandoned kernel](left-in-a-lost-kernel.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](passed-result-overtook-its-field.md)
+- [Heavy turns in several kernels filled the heap together](heavy-turns-filled-the-heap-together.md)
+- [Held requests blocked the call that would have let them go](held-requests-blocked-their-decision.md)
 - [Ids came again after an override](ids-repeated-after-an-override.md)
 - [In a restored cluster, a kernel that lost its disks could not be overridden](override-in-a-restored-cluster.md)
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
@@ -292,10 +345,14 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Keyed requests got wrong answers around `abandon`](keys-after-abandon.md)
 - [Keys expired and timers fired just after a machine had slept](stale-time-after-sleep.md)
 - [Linked queues, generic arrays and ranges came back as something else](queues-arrays-and-ranges-changed.md)
+- [Logs kept what nobody needed](logs-kept-what-nobody-needed.md)
 - [Loops that kept a result, forwarded a resolver or moved failed with `PathTooLong`](long-paths-of-unheld-promises.md)
+- [Many ignored calls that failed were counted as one](ignored-failures-counted-once.md)
 - [Moving a vat with a million waits for room ended its source](a-move-read-every-wait-for-room.md)
 - [Moving a vat with many overdue timers ended every leader of its target](moves-of-many-overdue-timers.md)
 - [Names and vats came apart during `abandon`](directory-during-abandon.md)
+- [Nothing could be revoked while the map had no leader](no-revocation-without-the-map.md)
+- [Nothing named the fields that an earlier release's upgrade had left unset](earlier-upgrade-left-a-field-unset.md)
 - [One address that stalled in its replies held up a node's other services](stalled-replies-held-up-other-services.md)
 - [One call on a plain result hung its whole WebSocket session](call-on-a-plain-result-hangs-a-socket.md)
 - [One call through a long path ended every leader](a-long-path-read-every-stalled-step.md)
@@ -314,15 +371,19 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One vat's flood held up others in three shared queues](floods-in-shared-queues.md)
 - [One wrong clock expired keys, with one replica](wrong-clock-expired-keys.md)
 - [Overload reordered the calls that callbacks send](overload-reorders-callbacks.md)
+- [Planned changes threw away the answers of posts under way](planned-stop-dropped-posts.md)
 - [Posts tried only the first address of a host name](posts-tried-one-address.md)
+- [Producers that waited for room were cut](room-was-given-to-all.md)
 - [Programs and threads shared a library's classes, which were kept too long](libraries-shared-and-kept-too-much.md)
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
 - [Releasing an argument broke a call that was already queued](release-broke-a-queued-call.md)
 - [Results that were passed with `vats.promise` were never forgotten](passed-promises-cut-a-session.md)
+- [Results, streams and failed calls took a vat past its quota](quota-missed-kinds-of-data.md)
 - [Retirement stopped behind many stuck targets, or one relayed frame](many-stuck-targets.md)
 - [Retried failures ran out of order after a move](retries-out-of-order-after-move.md)
 - [Returning a failure as a reference undid the turn](failed-promise-as-a-reference.md)
+- [Revoking a name that was used again left its earlier secret](reused-name-kept-an-earlier-secret.md)
 - [RocksDB could be closed under a live iterator](cursor-outlived-rocksdb.md)
 - [Rows for objects whose maker was abandoned stayed for good](rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat waited for the next process](stand-in-waits-for-a-dead-reader.md)
@@ -331,6 +392,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Some results of another version were still misjudged](results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](views-that-look-like-owners.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](stricter-checks-hit-old-programs.md)
+- [The audit log lacked `init` and `cycles --collect`](init-and-collection-were-not-audited.md)
 - [The check for views could empty a static collection, and still missed some](check-for-views-emptied-a-constant.md)
 - [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
@@ -344,6 +406,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](keyed-retry-said-not-run.md)
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](retried-post-listed-a-missing-vat.md)
 - [The search for cycles ended the node that ran it](the-search-for-cycles-filled-the-heap.md)
+- [The search for deadlocks gave up at a tenth of the intended size](search-gave-up-at-full-size.md)
 - [The search for views failed turns that had none, and missed some](search-for-views.md)
 - [The stricter checks refused sound upgrades and conversions](checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](unsteady-browser-test.md)
@@ -368,6 +431,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Vats moved while `abandon` repaired](moves-during-repairs.md)
 - [Web requests that waited filled a node's heap](waiting-web-requests-fill-the-heap.md)
 - [When a WebSocket ended, one call was skipped and the next ran](javascript-skipped-a-call.md)
+- [Whether a component was removed depended on which places existed](removal-depended-on-places.md)
 - [While a stream's reader was away, n links left n²/2 rows](a-stream-left-rows-by-the-square.md)
 - [While a vat moved, `failures`, `parked` and `vats` left it out](moving-vat-was-not-listed.md)
 - [While one slow vat had a long inbox, its whole kernel took in 1 MB a second](long-inbox-held-back-all-links.md)
@@ -387,9 +451,11 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`close()` returned normally although sends made after the session's end were lost](close-hid-late-sends.md)
 - [`failures --retry` gave a client the same call under another id](retry-changed-a-call-id.md)
 - [`failures --vat` left out the failures that a vat had returned](vat-filter-missed-returned-failures.md)
+- [`init` founded a second cluster on unmounted volumes](init-founded-a-cluster-twice.md)
 - [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
 - [`node --check` passed folders that the node refuses](check-passed-a-refused-folder.md)
 - [`nodes replace` made a drain that `drain` refuses](replace-took-a-member.md)
+- [`nodes replace` stopped timers until the new node started](replacement-stopped-timers.md)
 - [`once` gave a request the result of another that differed in the client's own promise](own-promise-hid-another-request.md)
 - [`once` on a vat waited for a directory that was cut off](once-waited-for-the-directory.md)
 - [`once` refused a retry that had an equal map of another class](equal-map-refused-a-retry.md)
