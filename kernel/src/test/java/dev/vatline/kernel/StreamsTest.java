@@ -268,7 +268,16 @@ class StreamsTest {
 
     @Test
     void aWaitingCallKeepsAllOfASmallStream() {
-        Press press = new Press();
+        assertIsReadWithoutItsHome(new Press());
+    }
+
+    @Test
+    @ExpectedToFail(value = "what is past its room stays at its home", withExceptions = AssertionError.class)
+    void soItDoesOfOneThatIsLargerThanItsRoom() {
+        assertIsReadWithoutItsHome(new Press(withSoftCap(2_000)));
+    }
+
+    private static void assertIsReadWithoutItsHome(Press press) {
         Act.MakePromise dam = press.makeIn(press.script.vat("broker", 1));
         press.client.tell(dam.promise(), "follow 1000", press.promise(0));
         for (int link = 0; link < 2 * PAGES; link += 2) {

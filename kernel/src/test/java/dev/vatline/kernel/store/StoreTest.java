@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's structures against plain collections, across flushes and reopenings. */
 class StoreTest {
@@ -299,6 +300,20 @@ class StoreTest {
     void aLaterRestoreSkipsFurtherHoweverOldTheBackupIs() {
         assertThat(firstSerialAfter(Duration.ofDays(400)))
                 .isLessThan(firstSerialAfter(Duration.ofDays(401)) - 100_000_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restart skips at most about two billion", withExceptions = AssertionError.class)
+    void aRestartSkipsAllThatLostCommitsCanHaveUsed() {
+        store.advanceTime(1_000);
+        store.flush();
+        long used = store.takeSerials(3_000_000_000L) + 3_000_000_000L;
+
+        open(1);
+        store.advanceTime(10_000);
+        Restored.skipUnwitnessed(store);
+
+        assertThat(store.nextSerial()).isGreaterThan(used);
     }
 
     private long firstSerialAfter(Duration age) {

@@ -42,7 +42,57 @@ class LimitsOfAbandoningTest {
         }
     }
 
+    interface Echo extends Remote {
+        Promise<Void> await(Promise<Long> number);
+
+        Promise<String> heard();
+    }
+
+    interface EchoSteps {
+        void hear(Promise<Long> number);
+    }
+
+    static final class Listener extends Durable<EchoSteps> implements Echo, EchoSteps {
+        private String heard = "";
+
+        @Override
+        public Promise<Void> await(Promise<Long> number) {
+            after(number).hear(number);
+            return Promise.done();
+        }
+
+        @Override
+        public void hear(Promise<Long> number) {
+            heard = number.succeeded()
+                    ? number.get().toString()
+                    : number.failure().orElseThrow().type();
+        }
+
+        @Override
+        public Promise<String> heard() {
+            return Promise.of(heard);
+        }
+    }
+
     private final Site site = Site.small();
+
+    @Test
+    @ExpectedToFail(value = "its watch names the kernel that it has left", withExceptions = AssertionError.class)
+    void aVatThatALostKernelMadeStillHearsASurvivorsPromise() {
+        String name = site.nameInShard(0);
+        Deferred<Long> number = site.client.newPromise();
+        site.client.await(site.client
+                .create(name, Echo.class, Blueprint.of(Listener.class).onKernel(2))
+                .await(number.promise()));
+        site.move(name, 1);
+        site.move(name, 0);
+        site.abandonTheSouth();
+        number.resolver().resolve(5L);
+        site.world.run(Duration.ofSeconds(10));
+
+        assertThat(site.client.await(site.client.lookup(name, Echo.class).heard()))
+                .isEqualTo("5");
+    }
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
