@@ -689,3 +689,29 @@ Each verdict is that of a reader who did not write the change.
 | `FirstValuesTest`, `SleepingObjectsTest`, `VersionsTest` and `RegistryTest` demand a refusal, and then vouch | Stricter |
 | `UnboundedStorageTest` retries as an operator. `DemoIT` knows nodes by their handles. `CostlyCallTest`, `SavedValuesTest`, `FirstReleaseOrdersTest` | As strict |
 | `KeeperTest`'s stub answers a question about the version | Its demands are the same, but it cannot see a question that is lost |
+
+## Tests that are strict again
+
+The verdicts are those of readers who did not write the changes.
+
+| Test | Verdict |
+|---|---|
+| `ManyReferencesIT`; kernel 0's retirement; pacing in the long timed runs; `MembersTest`'s long backlog; the wait for a quota; a lone node's wrong clock; `sim --nodes 1`; `MembershipTest`; the scenarios' `Stage` | Restored |
+| Timed runs count confirmations of the time, except soon after a client's packet or an idle second | Sound. Ten seeds of ten fail without the renewal |
+| The surges, with the seeds that failed | Stricter |
+| `sim --spread --abandon` overrides only the two documented waits | **In part.** One flag stands for the whole run, and a mutant escaped |
+| The oracle's [excuses](bugs/oracle-excused-too-much.md) | **In part.** The objects of a vat that left a lost kernel are still excused, and no run mixes releases |
+| `BusyClusterTest` and `FloodTest` in small regions | Restored, but **fragile**: regions of two hold 2,953 frames of 3,000 |
+| `RollingUpgradeIT` with the balancer | Restored, but a kernel that is found on no holder passes |
+
+## Changes that came with the later fixes of 0.5.0
+
+| Change | Verdict |
+|---|---|
+| `StreamsTest` demands a refusal of a stream past 32 MiB, and not its delivery | **Less is promised** |
+| `TurnSizeTest.aTurnJustWithin*` leaves the recipient's packets out | **Weaker.** They take up to 4,622 rows |
+| That test, two of `BacklogsTest`, one of `LongStepsTest` and one of `SavedKeysTest` run at version 5 | As strict there. Nothing shows their bugs at version 4 |
+| `SpreadTest` allows a reference 80 ms more. `LostPreviewTest` | The cost of a fix. The old form demanded the bug |
+| `OnceTest` shuffles collections that have no order of their own. The gateway's rings demand `Cycle` | As strict |
+| The random runs' operators accept every new folder | They hardly test that wait |
+| `ScratchKernelsTest` counts turns, and not different censuses | Sound |

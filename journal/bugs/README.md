@@ -61,6 +61,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A few large results at once ran a node out of heap](large-results-ended-a-node.md)
 - [A field or a table that was renamed on the class path started afresh](class-path-renames.md)
 - [A field that a release removed and added again did not count as late](field-that-came-back.md)
+- [A finished backup was deleted if the map had no leader](finished-backup-needed-the-map.md)
 - [A folder from before a cluster grew went on serving](old-folder-outlived-added-witnesses.md)
 - [A follower never caught up while its packets were reordered](follower-never-caught-up.md)
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
@@ -326,6 +327,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Failures, or values that shared a promise, still outgrew a frame](failures-and-shared-promises-outgrew-a-frame.md)
 - [Five limits that were weighed and left](bounds-that-stay-open.md)
 - [Folders that went back by moments gave out the same ids](ids-came-again-from-old-folders.md)
+- [Followers took their own network's delay for their leader's silence](flooded-followers-deposed-their-leader.md)
 - [Founders that all started on empty folders founded a new, empty cluster](empty-folders-founded-a-new-cluster.md)
 - [Founders that could not write spares founded a new, empty cluster](founders-without-spares.md)
 - [Four things that still depended on an abandoned kernel](left-in-a-lost-kernel.md)

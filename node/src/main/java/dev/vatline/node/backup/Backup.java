@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
@@ -28,7 +27,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
 
     private final long id;
     private final Charter charter;
-    private final Supplier<List<AuditEntry>> auditLog;
+    private final List<AuditEntry> auditLog;
     private final BackupFolder folder;
     private final Instant now;
     private final Progress progress;
@@ -36,13 +35,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
     private final Map<Integer, KernelFile> done = new HashMap<>();
     private long bytes;
 
-    Backup(
-            long id,
-            Charter charter,
-            Supplier<List<AuditEntry>> auditLog,
-            BackupFolder folder,
-            Instant now,
-            Progress progress) {
+    Backup(long id, Charter charter, List<AuditEntry> auditLog, BackupFolder folder, Instant now, Progress progress) {
         this.id = id;
         this.charter = charter;
         this.auditLog = auditLog;
@@ -65,7 +58,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
             if (!charter.map().unrepaired().isEmpty()) {
                 throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
             }
-            return new Backup(id, charter, () -> readAuditLog(admin, waiter, charter), folder, now, progress);
+            return new Backup(id, charter, readAuditLog(admin, waiter, charter), folder, now, progress);
         };
         try {
             return Snapshot.take(admin, waiter, random, Step.PREPARE_HOLDING, writers, folder::discard);
@@ -91,7 +84,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
         List<KernelFile> files = charter.map().kernels().stream()
                 .map(seat -> done.getOrDefault(seat.kernel(), KernelFile.NONE))
                 .toList();
-        Manifest manifest = new Manifest(id, now, charter, files, charter.clusterVersion(), auditLog.get());
+        Manifest manifest = new Manifest(id, now, charter, files, charter.clusterVersion(), auditLog);
         folder.complete(manifest);
         return manifest;
     }

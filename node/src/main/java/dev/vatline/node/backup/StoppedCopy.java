@@ -36,7 +36,7 @@ public final class StoppedCopy {
             AdminReply.Reports reports = Snapshot.status(admin, waiter);
             Charter charter = Snapshot.charter(admin, waiter);
             Source source = new Source(lines, id, kernel, leaderOf(kernel, reports), reports);
-            return copy(source, waiter, new Backup(id, charter, List::of, folder, now, (_, _, _) -> {}));
+            return copy(source, waiter, new Backup(id, charter, List.of(), folder, now, (_, _, _) -> {}));
         } catch (BackupException | UncheckedIOException e) {
             folder.discard();
             throw new BackupException("no copy was made: " + e.getMessage());

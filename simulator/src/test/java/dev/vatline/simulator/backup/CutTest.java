@@ -197,6 +197,20 @@ class CutTest {
 
     /** In a large cluster, some leader changes during any long copy. */
     @Test
+    void aBackupNeedsNoMapOnceItsCutIsMade() {
+        World world = World.plan().regions("east").replicas(1).start();
+        Backup.Progress loss = (done, kernels, _) -> {
+            if (done == kernels) {
+                world.node("east-0").crash();
+            }
+        };
+
+        assertThat(Backup.take(world.operator("east"), world::await, folder, 1, world.now(), loss)
+                        .rows())
+                .isPositive();
+    }
+
+    @Test
     void aBackupEndsThoughSomeLeaderChangesDuringEveryAttempt() {
         World world = World.plan().regions("east").start();
         Backup.Progress churn = (done, kernels, _) -> {
