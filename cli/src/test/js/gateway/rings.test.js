@@ -83,3 +83,13 @@ test("one whose argument is only slow keeps its place", async (t) => {
   await play.tell(own, 3);
   assert.deepEqual(recorder.seen, [1, 2, 3]);
 });
+
+test("two calls that each hold back the answer that the other needs both fail", async (t) => {
+  const root = session(t).lookup("play-0");
+  const [ann, bob] = [await root.fresh(), await root.fresh()];
+  const first = ann.add(root.nextOf(picker(bob)).fresh().name());
+  const second = bob.add(root.nextOf(picker(ann)).fresh().name());
+
+  await assert.rejects(async () => await first, cycle);
+  await assert.rejects(async () => await second, cycle);
+});

@@ -25,6 +25,8 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -252,38 +254,49 @@ final class Dispatcher {
                 relay.dependentsOf(answer.answers).forEach(promise -> deciders.put(promise, answer));
             }
         }
-        for (int index = 0; index < steps.size() && !deciders.isEmpty(); index++) {
-            List<Step> rest = steps.subList(index, steps.size());
-            Step step = rest.getFirst();
-            step.isInRing |= Stream.concat(step.targetNeeds.stream(), step.valuesNeed.stream())
-                    .filter(NameHandle.class::isInstance)
-                    .flatMapToLong(promise -> relay.neededBy((NameHandle) promise))
-                    .mapToObj(deciders::get)
-                    .anyMatch(answer -> answer != null && holdsBack(rest, answer));
-            if (step.isInRing) {
-                schedule();
-            }
+        if (!deciders.isEmpty()) {
+            markRings(steps, deciders);
         }
         return !answers.isEmpty();
     }
 
-    /** Whether an answer must wait for the first of some steps, directly or behind others of them. */
-    private boolean holdsBack(List<Step> steps, Step answer) {
-        Set<NameHandle> blocked = new HashSet<>();
-        Set<@Nullable Slot> unsent = new HashSet<>();
-        for (Step step : steps) {
-            boolean isHeld = step == steps.getFirst()
-                    || step.targetNeeds.stream().anyMatch(unsent::contains)
-                    || step.valuesNeed.stream().anyMatch(unsent::contains)
-                    || isBehind(step, blocked);
-            if (step == answer) {
-                return isHeld;
-            } else if (isHeld) {
-                block(step, blocked);
-                unsent.add(step.result);
+    private void markRings(List<Step> steps, Map<Long, Step> deciders) {
+        WaitGraph graph = new WaitGraph();
+        Map<Step, WaitGraph.Node> nodes = new LinkedHashMap<>();
+        steps.forEach(step -> nodes.put(step, enqueue(graph, step)));
+        Function<Step, Stream<WaitGraph.Node>> neededAnswers =
+                step -> Stream.concat(step.targetNeeds.stream(), step.valuesNeed.stream())
+                        .filter(NameHandle.class::isInstance)
+                        .flatMapToLong(promise -> relay.neededBy((NameHandle) promise))
+                        .mapToObj(name -> nodes.get(deciders.get(name)))
+                        .filter(Objects::nonNull);
+        nodes.forEach((step, node) -> neededAnswers.apply(step).forEach(node::waitFor));
+        graph.findRings();
+        nodes.forEach((step, node) -> {
+            step.isInRing |= neededAnswers.apply(step).anyMatch(node::isInRingWith);
+            if (step.isInRing) {
+                schedule();
             }
+        });
+    }
+
+    /** Adds a step behind the earlier ones that hold it back. */
+    private WaitGraph.Node enqueue(WaitGraph graph, Step step) {
+        WaitGraph.Node node = graph.add();
+        Stream.concat(step.targetNeeds.stream(), step.valuesNeed.stream())
+                .filter(Slot.class::isInstance)
+                .forEach(unsent -> graph.follow(node, unsent));
+        var _ = isBehind(step, used -> {
+            graph.follow(node, used);
+            return false;
+        });
+        Set<NameHandle> blocked = new HashSet<>();
+        block(step, blocked);
+        blocked.forEach(handle -> graph.hold(node, handle));
+        if (step.result != null) {
+            graph.hold(node, step.result);
         }
-        return false;
+        return node;
     }
 
     /** Returns whether the step is over. */
@@ -302,7 +315,7 @@ final class Dispatcher {
                 throw Problems.waitsForItself();
             }
             evaluate(step);
-            if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
+            if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked::contains))) {
                 // The values of many waiting calls can each unfold from one large slot.
                 step.values = null;
                 return false;
@@ -358,19 +371,19 @@ final class Dispatcher {
         return arguments.hasPaths() ? new Evaluation(relay, true).whole(arguments.value()) : arguments.value();
     }
 
-    private boolean isBehind(Step step, Set<NameHandle> blocked) {
+    private boolean isBehind(Step step, Predicate<NameHandle> blocked) {
         NameHandle target = References.handleOf(step.target);
-        return (target != null && blocked.contains(resolved(target))) || leadsTo(step.passed, blocked);
+        return (target != null && blocked.test(resolved(target))) || leadsTo(step.passed, blocked);
     }
 
     /** To pass a settled promise is to pass every reference in its value. */
-    private boolean leadsTo(Set<NameHandle> passed, Set<NameHandle> blocked) {
+    private boolean leadsTo(Set<NameHandle> passed, Predicate<NameHandle> blocked) {
         Scope scope = relay.scope();
         Set<NameHandle> seen = new HashSet<>(passed);
         Queue<NameHandle> next = new ArrayDeque<>(passed);
         while (!next.isEmpty()) {
             NameHandle handle = resolved(next.remove());
-            if (blocked.contains(handle)) {
+            if (blocked.test(handle)) {
                 return true;
             }
             if (scope.outcome(handle) instanceof Outcome.Data(Value value)) {
