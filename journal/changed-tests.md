@@ -696,7 +696,8 @@ The verdicts are those of readers who did not write the changes.
 
 | Test | Verdict |
 |---|---|
-| `ManyReferencesIT`; kernel 0's retirement; pacing in the long timed runs; `MembersTest`'s long backlog; the wait for a quota; a lone node's wrong clock; `sim --nodes 1`; `MembershipTest`; the scenarios' `Stage` | Restored |
+| `ManyReferencesIT` | It can fail again, but lets almost half of its turns fail for any reason |
+| Kernel 0's retirement; pacing in the long timed runs; `MembersTest`'s long backlog; the wait for a quota; a lone node's wrong clock; `sim --nodes 1`; `MembershipTest`; the scenarios' `Stage` | Restored |
 | Timed runs count confirmations of the time, except soon after a client's packet or an idle second | Sound. Ten seeds of ten fail without the renewal |
 | The surges, with the seeds that failed | Stricter |
 | `sim --spread --abandon` overrides only the two documented waits | **In part.** One flag stands for the whole run, and a mutant escaped |
@@ -715,3 +716,5 @@ The verdicts are those of readers who did not write the changes.
 | `OnceTest` shuffles collections that have no order of their own. The gateway's rings demand `Cycle` | As strict |
 | The random runs' operators accept every new folder | They hardly test that wait |
 | `ScratchKernelsTest` counts turns, and not different censuses | Sound |
+| `SpreadTest`'s copied logs hold packets up, where they only reordered them. `ClocksTest` and `Stage` override a lone keeper's kernel | Not yet read by another |
+| `UntypedRecordsTest` demands a refusal. Two cases of `RemovedComponentsTest`, and two of `RevocationTest`. `HttpPosterTest`'s stalled replies. The tests of quotas and of the search's graphs | Not yet read by another |

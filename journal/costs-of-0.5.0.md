@@ -25,3 +25,17 @@ Posts, `once` and turns that wait for [more clocks](clocks-of-many-sleepers.md) 
 
 An independent record of callers under faults ran 25 times at db3d72ff, with 220,525 requests and 214 faults and changes. It found no bug. One run, of keys across `abandon`, failed because its checker had not read a feed's entry before
 that kernel was lost. All three of the kernel's logs had that answer once. That run was not repeated.
+
+## After the later fixes
+
+The same commands, for ccf9e764 and 38b83344, alternately and three times each on a machine that ran nothing else. No answer was wrong.
+
+| | ccf9e764 | 38b83344 |
+|---|---|---|
+| Chain p50, ms | 551, 547, 576 | 606, 597, 561 |
+| Chain p99, ms | 607, 594, 640 | 754, 814, 698 |
+| Cores a node | 0.72, 0.73, 0.75 | 0.80, 0.79, 0.73 |
+| Bytes sent a call | 721, 715, 706 | 796, 761, 755 |
+| Thousands of calls a second | 160, 219, 205 | 157, 161, 134 |
+
+By the medians, p99 rose by 24% and calls fell by 23%. The calls of one build vary by as much. Which fixes cost that was not traced.

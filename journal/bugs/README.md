@@ -409,6 +409,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](retried-post-listed-a-missing-vat.md)
 - [The search for cycles ended the node that ran it](the-search-for-cycles-filled-the-heap.md)
 - [The search for deadlocks gave up at a tenth of the intended size](search-gave-up-at-full-size.md)
+- [The search for rings stalled the gateway](ring-search-stalled-the-gateway.md)
 - [The search for views failed turns that had none, and missed some](search-for-views.md)
 - [The stricter checks refused sound upgrades and conversions](checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](unsteady-browser-test.md)

@@ -15,7 +15,7 @@ final class Growth {
     /** What an object, row, reference or step counts beyond its own bytes. */
     static final int ITEM_BYTES = 64;
 
-    /** A full vat must be able to finish its work, so a step or a promise's last word may be this large. */
+    /** A full vat must be able to finish its work, so a step may be this large. */
     static final int SMALL_BYTES = 1024;
 
     /** In fields, rows and the values of promises that the vat keeps. Once it is known not to be positive, it is only a bound. */
@@ -75,10 +75,10 @@ final class Growth {
         return row == null ? 0 : put.key().length + weigh(row);
     }
 
+    /** A value with no promise in it ends work that had begun, which a full vat must be able to do. Only a stream has no end. */
     private static boolean isLastWord(Value value) {
-        return value.sizeBytes() <= SMALL_BYTES
-                && (value.references().length == 0
-                        || Arrays.stream(value.references()).noneMatch(Names::isPromise));
+        return value.references().length == 0
+                || Arrays.stream(value.references()).noneMatch(Names::isPromise);
     }
 
     private void addWritten(Act act) {

@@ -217,7 +217,6 @@ public final class Turns {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
                 && !Errors.isOverQuota(failure, vat.name)
-                && mayKeep(vat, call)
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
@@ -258,14 +257,6 @@ public final class Turns {
             // As for a one-way call, a promise that it returns may yet fail.
             protocol.sending.answer(vat.id, continuation.asCall(), turn.outcome(), actor.trace());
         }
-    }
-
-    /** A one-way call that a full vat cannot keep has been parked, so it gets here only if an operator has failed it. */
-    private boolean mayKeep(Vat vat, Call call) {
-        long bytes = call.steps().toList().stream()
-                .mapToLong(parcel -> parcel.value().sizeBytes())
-                .sum();
-        return call.reply().equals(Reply.NONE) || quotas.checkKeeping(vat, bytes) == null;
     }
 
     private static boolean isUndone(Turn turn) {

@@ -60,6 +60,10 @@ class RestoredClientsTest {
         }
     }
 
+    interface Bank extends Remote {
+        Payer account();
+    }
+
     private final List<UUID> payments = new ArrayList<>();
 
     @TempDir
@@ -85,6 +89,27 @@ class RestoredClientsTest {
 
         Client next = restored.client("east");
         assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
+    }
+
+    @Test
+    @ExpectedToFail(value = "any call on a broken promise fails as NOT_RUN", withExceptions = AssertionError.class)
+    void norIsOneThatIsPipelinedOnItsResult() {
+        World world = World.plan().regions("east").start();
+        Client client = world.client("east");
+        Deferred<Bank> later = client.newPromise();
+        Payer payer = client.export(Payer.class, payer(client));
+        Gate gate = client.await(client.create(
+                "gate",
+                Gate.class,
+                Blueprint.of(GatedCaller.class, later.promise().as(Bank.class).account())));
+        Restore backup = Backups.take(world, folder);
+        later.resolver().resolve(client.export(Bank.class, () -> payer));
+        client.await(gate.open());
+
+        Client next =
+                World.plan().seed(2).regions("east").restoring(backup).start().client("east");
+        assertThat(next.await(next.lookup("gate", Gate.class).open()))
+                .isEqualTo(payments.isEmpty() ? "NOT_RUN" : "UNKNOWN");
     }
 
     private void assertKeepsItsId(int version) {

@@ -113,7 +113,6 @@ class FullVatTest {
         @Override
         public Promise<Void> answer(int number) {
             awaited.get(number).resolver().resolve(page(number));
-            awaited.remove(number);
             return Promise.done();
         }
 
@@ -152,6 +151,9 @@ class FullVatTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "its caller may never look, so the call must be kept",
+            withExceptions = AssertionError.class)
     void keptFailuresStopAtTheQuota() {
         assertStaysNearItsQuota(number -> {
             var _ = archive.decline(page(number));
@@ -185,6 +187,15 @@ class FullVatTest {
 
         assertStaysNearItsQuota(round -> IntStream.range(0, round == 0 ? PAGES : 0)
                 .forEach(number -> client.release(archive.order(number, author))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "settled promises count only once their batch is sealed",
+            withExceptions = AssertionError.class)
+    void aStreamThatGrowsInOneBatchStopsAtTheQuota() {
+        assertStaysNearItsQuota(round -> IntStream.range(0, round == 0 ? PAGES : 0)
+                .forEach(number -> client.release(archive.append(page(number)))));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.vatline.simulator.programs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a program keeps clear of a cut, hears of one, and recovers from it. */
 class RoomTest {
@@ -34,6 +36,9 @@ class RoomTest {
 
         /** Starts a stream of one load for each number, all at once. */
         Promise<List<Promise<Void>>> streamEach(int count);
+
+        /** Each number waits for room and for a promise together. */
+        Promise<List<Promise<Void>>> sendEachAfter(int count, Promise<Void> approval);
 
         Promise<Integer> cuts();
     }
@@ -82,6 +87,13 @@ class RoomTest {
         public Promise<List<Promise<Void>>> streamEach(int count) {
             return Promise.of(IntStream.range(0, count)
                     .mapToObj(number -> stream(number, number + 1))
+                    .toList());
+        }
+
+        @Override
+        public Promise<List<Promise<Void>>> sendEachAfter(int count, Promise<Void> approval) {
+            return Promise.of(IntStream.range(0, count)
+                    .mapToObj(number -> after(room(sink), approval).more(number, number + 1))
                     .toList());
         }
 
@@ -156,6 +168,20 @@ class RoomTest {
         client.await(source.flood(ALL.size()));
         assertThat(client.await(sink.taken())).isEqualTo(ALL);
         assertThat(client.await(source.cuts())).isEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "room that is given is not reserved", withExceptions = AssertionError.class)
+    void producersThatAlsoWaitForSomethingElseAreNeverCut() {
+        world.isolate("south");
+        Deferred<Void> approval = client.newPromise();
+        var _ = client.await(source.sendEachAfter(ALL.size(), approval.promise()));
+        world.run(Duration.ofSeconds(5));
+        approval.resolver().resolve(null);
+        world.run(Duration.ofMinutes(2));
+        world.heal();
+
+        assertThat(client.await(source.cuts())).isZero();
     }
 
     @Test
