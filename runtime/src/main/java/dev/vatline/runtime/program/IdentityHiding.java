@@ -25,7 +25,6 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.AccessFlag;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -120,13 +119,17 @@ final class IdentityHiding implements CodeTransform {
             out.invokestatic(HASHES, hashing, call.typeSymbol());
         } else if (((isOfEveryObject(call, "hashCode", CD_int) && !isOfSuper)
                         || "of".equals(hashing)
+                        || "ofIdentity".equals(hashing)
                         || member.equals("java/util/Objects.hash"))
                 && onlyMakesAHash()) {
             if ("ofAll".equals(hashing)) {
                 out.invokestatic(ClassDesc.of("java.util.Arrays"), "asList", MethodTypeDesc.of(CD_List, OBJECTS));
             }
-            (Objects.requireNonNull(method).flags().has(AccessFlag.STATIC) ? out.aconst_null() : out.aload(0))
-                    .invokestatic(HASHES, "ofPartIfAsked", MethodTypeDesc.of(CD_int, CD_Object, CD_Object));
+            out.aload(0)
+                    .invokestatic(
+                            HASHES,
+                            "ofIdentity".equals(hashing) ? "ofIdentityIfAsked" : "ofPartIfAsked",
+                            MethodTypeDesc.of(CD_int, CD_Object, CD_Object));
         } else {
             return false;
         }
@@ -136,7 +139,8 @@ final class IdentityHiding implements CodeTransform {
     /** One that keeps its result would later give it to the JDK's tables too. */
     private boolean onlyMakesAHash() {
         return method != null
-                && method.methodName().stringValue().startsWith("hashCode")
+                && method.methodName().equalsString("hashCode")
+                && !method.flags().has(AccessFlag.STATIC)
                 && method.code().stream()
                         .flatMap(CodeModel::elementStream)
                         .noneMatch(element ->

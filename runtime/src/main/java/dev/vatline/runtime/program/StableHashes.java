@@ -39,13 +39,16 @@ public final class StableHashes {
     /**
      * In place of a part's hash, in the {@code hashCode} of a class that must agree with the JDK's collections. That gives tables
      * the JDK's hash, and programs a stable one.
-     *
-     * @param whole null in a static method
      */
     @SuppressWarnings("ReferenceEquality")
-    public static int ofPartIfAsked(@Nullable Object part, @Nullable Object whole) {
-        Object asked = ASKED.get();
-        return asked != null && (whole == null || whole == asked) ? of(part) : Objects.hashCode(part);
+    public static int ofPartIfAsked(@Nullable Object part, Object whole) {
+        return whole == ASKED.get() ? of(part) : Objects.hashCode(part);
+    }
+
+    /** The same, in place of {@code System.identityHashCode}. */
+    @SuppressWarnings("ReferenceEquality")
+    public static int ofIdentityIfAsked(@Nullable Object part, Object whole) {
+        return whole == ASKED.get() ? ofIdentity(part) : System.identityHashCode(part);
     }
 
     /** In place of {@code value.hashCode()}. */

@@ -77,6 +77,21 @@ class IdentityHashesTest {
     }
 
     @Test
+    void anOpenRangeHasNoIdentityInItsHash() {
+        assertThat(run(GUAVA, "result = com.google.common.collect.Range.atLeast(2).hashCode();"))
+                .hasToString("63");
+    }
+
+    @Test
+    void aTableFindsALibrarysMapInsideAProgramsHash() {
+        assertThat(run(GUAVA, """
+                var rates = new HashMap<Object, Integer>(Map.of(com.google.common.collect.ImmutableMap.of(Ccy.EUR, 1, Ccy.USD, 2), 7));
+                result = new Object() {
+                    public int hashCode() { return rates.getOrDefault(com.google.common.collect.ImmutableMap.of(Ccy.EUR, 1, Ccy.USD, 2), 0); }
+                }.hashCode();""")).hasToString("7");
+    }
+
+    @Test
     void aLibrarysListStillFindsAnEqualOneInATable() {
         assertThat(
                         run(
