@@ -521,6 +521,21 @@ class ServicesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A new policy gives a resting call up at once", withExceptions = AssertionError.class)
+    void norDoesOneThatANewPolicyGivesUp() {
+        world.createService(NAME, POLICY.withTimeout(SECOND));
+        Client process = world.client("east");
+        serve(process, what -> what.equals("endless") ? process.promise(new CompletableFuture<>()) : Promise.of(what));
+        var _ = lane("a").check("endless");
+        Promise<String> next = lane("a").check("next");
+        world.run(SECOND.multipliedBy(3));
+
+        configure(POLICY.withTimeout(SECOND).withAttempts(1));
+
+        assertThat(world.runUntil(next::isSettled, SECOND.multipliedBy(10))).isFalse();
+    }
+
+    @Test
     void aLaneWaitsAMinuteForAnAttemptThatNeverEndsThoughItsLeaderChanges() {
         world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
         Promise<String> next = callBehindAnEndlessAttempt(world.client("east"));
