@@ -716,7 +716,7 @@ The verdicts are those of readers who did not write the changes.
 | `OnceTest` shuffles collections that have no order of their own. The gateway's rings demand `Cycle` | As strict |
 | The random runs' operators accept every new folder | They hardly test that wait |
 | `ScratchKernelsTest` counts turns, and not different censuses | Sound |
-| `SpreadTest`'s copied logs hold packets up, where they only reordered them. `ClocksTest` and `Stage` override a lone keeper's kernel | Not yet read by another |
+| `SpreadTest`'s copied logs hold packets up, where they only reordered them. `ClocksTest` and `Stage` override a lone keeper's kernel | Accepted. They no longer cover reordering, or that kernel's unaided recovery while a node is down |
 | `UntypedRecordsTest` demands a refusal. Two cases of `RemovedComponentsTest`, and two of `RevocationTest`. `HttpPosterTest`'s stalled replies | Not yet read by another |
 | `FullVatTest`'s failed one-way calls are parked, and their saved size is not bounded. `HeldAnswersTest` expects two more failures | **Less is promised** |
 | `RestoredSessionsTest` demands `UNKNOWN`. The tests of the search's graphs | As strict |

@@ -6,6 +6,6 @@ Found by: an independent test of [the fix for harmless drains](harmless-drain-wa
 
 **Cause.** Any constructor was thought to copy its collections, which hides which copy was put.
 
-**Fix.** The record is made again from its own components, which shows whether it keeps them.
+**Fix.** None: it is a known issue. Making the record again from its own components was tried, to see whether it keeps them. But a constructor that sorts a copy of only an unsorted list then passed for one that checks, and a payment to oneself lost its debit in silence. A needless refusal is the lesser harm.
 
 **Test.** `UnsavedChangesTest.aBatchThatWasTaken*`.

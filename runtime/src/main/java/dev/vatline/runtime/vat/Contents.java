@@ -104,17 +104,9 @@ final class Contents {
             return false;
         }
         RecordType type = RecordType.of(part.getClass());
-        return Arrays.stream(type.components(part)).anyMatch(Contents::mayCopy)
-                || (!type.isPlain() && !keepsItsCollections(part, type));
-    }
-
-    /** A constructor that only checks does. One that cannot change may be a copy that needs no second copying. */
-    private static boolean keepsItsCollections(Object record, RecordType type) {
-        List<Container> own = of(record).containers;
-        return own.isEmpty()
-                || (own.stream().allMatch(Container::canChange)
-                        && objectsOf(of(type.make(type.components(record))).containers.stream())
-                                .containsAll(objectsOf(own.stream())));
+        return type.isPlain()
+                ? Arrays.stream(type.components(part)).anyMatch(Contents::mayCopy)
+                : !of(part).containers.isEmpty();
     }
 
     List<Object> objects() {

@@ -96,6 +96,14 @@ class FirstValuesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "any value that is made from a parameter is taken to be possibly empty",
+            withExceptions = AssertionError.class)
+    void norDoesOneStandForALoopThatAlwaysRuns() {
+        aLoopStandsOnlyForLoopsOverParameters("A(long given) { Map.of(1L, given).forEach(n::put); }", false);
+    }
+
+    @Test
     void aFieldThatEveryObjectHasCanStartAsAnything() {
         assertThat(app.upgrade(source("int early = 9;", "", "0"))).isEmpty();
         Versions migrated = new Versions(source("long n = 1;" + MIGRATION, "", "0"));

@@ -96,6 +96,9 @@ class UnsavedChangesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A constructor that only checks is taken for one that copies",
+            withExceptions = AssertionError.class)
     void aBatchThatWasTakenFromACheckedRecordMayBeSorted() {
         String members = """
                 record R(long n, List<Long> due, List<Long> owners) { R { if (n < 0) throw new IllegalArgumentException(); } }
