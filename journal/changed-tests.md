@@ -717,6 +717,6 @@ The verdicts are those of readers who did not write the changes.
 | The random runs' operators accept every new folder | They hardly test that wait |
 | `ScratchKernelsTest` counts turns, and not different censuses | Sound |
 | `SpreadTest`'s copied logs hold packets up, where they only reordered them. `ClocksTest` and `Stage` override a lone keeper's kernel | Accepted. They no longer cover reordering, or that kernel's unaided recovery while a node is down |
-| `UntypedRecordsTest` demands a refusal. Two cases of `RemovedComponentsTest`, and two of `RevocationTest`. `HttpPosterTest`'s stalled replies | Not yet read by another |
+| `UntypedRecordsTest` demands a refusal. Two cases of `RemovedComponentsTest`, and two of `RevocationTest`. `HttpPosterTest`'s stalled replies | **Weaker** for the refusal, for one updated row after a rollback, and for a revocation on a full disk |
 | `FullVatTest`'s failed one-way calls are parked, and their saved size is not bounded. `HeldAnswersTest` expects two more failures | **Less is promised** |
 | `RestoredSessionsTest` demands `UNKNOWN`. The tests of the search's graphs | As strict |
