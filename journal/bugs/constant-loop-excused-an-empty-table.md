@@ -6,6 +6,7 @@ Found by: an independent test of [the last fix for loops](loops-and-inner-classe
 
 **Cause.** A migration's loop counted unless every constructor was sure to fill the field.
 
-**Fix.** It counts only if no constructor may fill the field outside a loop over one of its parameters.
+**Fix.** It counts only if no constructor may fill the field outside a loop over one of its parameters, or over a part or a view of one.
+At first anything that was made from a parameter counted, and a second test showed the same wrong payment with `Map.of("*", limit)`. Now what is not known to be a part is refused.
 
-**Tests.** `FirstValuesTest.aLoopDoesNotStandFor*` and `aLoopStandsOnlyFor*`.
+**Tests.** `FirstValuesTest.aLoopDoesNotStandFor*`, `norDoesOneStandFor*` and `aLoopStandsOnlyFor*`.

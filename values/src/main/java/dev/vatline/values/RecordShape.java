@@ -176,7 +176,7 @@ public final class RecordShape implements Shape {
             case SealedShape sealed -> sealed.caseAt(in) != null;
             case RecordShape own
             when writer > Writers.UNNAMED ->
-                writer == Writers.named(own.type.getSimpleName())
+                writer == Writers.named(own.type)
                         || in.earlierForms(own.type).stream().anyMatch(earlier -> earlier.writer() == writer);
             case RecordShape own ->
                 own.record.tag() != null

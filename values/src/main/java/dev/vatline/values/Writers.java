@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Which classes wrote the records of one value, by hashes of their simple names. A form's number means nothing without that.
+ * Which classes wrote the records of one value, by hashes of their full names. A form's number means nothing without that.
  * A note holds from its offset on, for the records with its {@link #group} of keys, so most values have one for each class.
  */
 final class Writers {
@@ -26,11 +26,11 @@ final class Writers {
 
     /** A case of a sealed interface has its name among its fields. */
     static int of(Class<?> record) {
-        return SealedShape.tagOf(record) == null ? named(record.getSimpleName()) : NONE;
+        return SealedShape.tagOf(record) == null ? named(record) : NONE;
     }
 
-    static int named(String name) {
-        return Math.max(UNNAMED + 1, name.hashCode() & Integer.MAX_VALUE);
+    static int named(Class<?> record) {
+        return Math.max(UNNAMED + 1, record.getName().hashCode() & Integer.MAX_VALUE);
     }
 
     static int group(Collection<?> keys) {

@@ -38,7 +38,7 @@ final class FieldEffects {
         FIELD,
         /** A function that fills a field whenever it runs. */
         FILLER,
-        /** Made from a constructor's parameter. */
+        /** A constructor's parameter, or a part of it. */
         GIVEN,
         EMPTY,
         OTHER
@@ -59,6 +59,10 @@ final class FieldEffects {
     private static final Set<Source> GIVEN = only(Kind.GIVEN, "");
     private static final Set<Source> EMPTY = only(Kind.EMPTY, "");
     private static final Set<Source> OTHER = only(Kind.OTHER, "");
+
+    /** Made from a parameter, and maybe more. So it need not be empty when that is. */
+    private static final Set<Source> DERIVED = Set.of(new Source(Kind.GIVEN, ""), new Source(Kind.OTHER, ""));
+
     private static final Summary NOTHING = new Summary(Set.of(), OTHER);
 
     /** A fact is one of these, and a field's name. */
@@ -76,11 +80,18 @@ final class FieldEffects {
     private static final Pattern OPENING =
             Pattern.compile("java/util/\\w+\\.(compute\\w*|get|orElseThrow|requireNonNull)");
 
+    /** Those that return no more than is in it. One that is missing here only costs a refusal. */
+    private static final Pattern VIEWING = Pattern.compile("""
+              java/util/[\\w$]+\\.(copyOf|entrySet|get|getKey|getValue|hasNext|iterator|keySet|next|reversed|size|stream|values)
+            | java/util/stream/Stream\\.(distinct|filter|map|sorted|toList)
+            """, Pattern.COMMENTS);
+
     private final CodeReach code;
     private final Class<?> type;
     private final boolean countsLoops;
     private final Map<Call, Summary> summaries = new HashMap<>();
     private final Set<String> setUnasked = new HashSet<>();
+    private boolean fillsParameter;
     private int depth;
 
     private FieldEffects(CodeReach code, Class<?> type, boolean countsLoops) {
@@ -97,7 +108,8 @@ final class FieldEffects {
         Method method = Method.of(migration.method());
         FieldEffects certain = new FieldEffects(code, type, false);
         Set<String> facts = new HashSet<>(new FieldEffects(code, type, true).of(method, List.of(THE_OBJECT)).facts);
-        facts.removeAll(certain.ofAllConstructors());
+        Set<String> unasked = certain.ofAllConstructors();
+        facts.removeIf(fact -> certain.fillsParameter || unasked.contains(fact));
         facts.addAll(certain.of(method, List.of(THE_OBJECT)).facts);
         return field -> facts.contains(FILLED + field.getName())
                 || (field.getType() != Table.class && facts.contains(ASSIGNED + field.getName()));
@@ -175,7 +187,7 @@ final class FieldEffects {
             if (flow.at(index) instanceof InvokeDynamicInstruction
                     && flow.at(index + 1) instanceof InvokeInstruction call
                     && call.name().stringValue().startsWith("forEach")
-                    && operandsAt(index + 1).getFirst().containsAll(GIVEN)) {
+                    && operandsAt(index + 1).getFirst().equals(GIVEN)) {
                 return true;
             }
             return frames.tailMap(index).keySet().stream()
@@ -188,7 +200,7 @@ final class FieldEffects {
             return frames.subMap(start, end).keySet().stream()
                     .filter(index -> flow.successors(index).stream().anyMatch(next -> next > end || next < start))
                     .limit(1)
-                    .anyMatch(exit -> madeOf(operandsAt(exit)).equals(GIVEN));
+                    .anyMatch(exit -> operandsAt(exit).contains(GIVEN));
         }
 
         private void mayFill(int index, Set<String> facts) {
@@ -229,6 +241,7 @@ final class FieldEffects {
                     yield madeOf(operands);
                 }
                 case ArrayLoadInstruction _, TypeCheckInstruction _ -> operands.getFirst();
+                case Instruction measure when isMeasure(measure) && operands.contains(GIVEN) -> GIVEN;
                 case ConstantInstruction constant when constant.opcode() == Opcode.ACONST_NULL -> EMPTY;
                 case InvokeInstruction call -> {
                     Summary summary = call(call, operands);
@@ -248,6 +261,10 @@ final class FieldEffects {
             };
         }
 
+        private static boolean isMeasure(Instruction step) {
+            return Set.of(Opcode.ARRAYLENGTH, Opcode.I2L, Opcode.LCMP).contains(step.opcode());
+        }
+
         private void assign(String field, Set<Source> owner, Set<Source> value, Set<String> facts) {
             if (owner.equals(THE_OBJECT)) {
                 facts.add(ASSIGNED + field);
@@ -264,7 +281,7 @@ final class FieldEffects {
                     .flatMap(Set::stream)
                     .anyMatch(source -> source.kind != Kind.GIVEN && source.kind != Kind.OTHER);
             return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
-                    .map(target -> isHandedAnything ? of(target, operands) : new Summary(Set.of(), madeOf(operands)))
+                    .map(target -> isHandedAnything || isAccessor(target, operands) ? of(target, operands) : new Summary(Set.of(), madeOf(operands)))
                     .reduce((one, other) -> new Summary(
                             common(one.facts, other.facts),
                             either(one.result, other.result),
@@ -274,6 +291,10 @@ final class FieldEffects {
                             .findFirst()
                             .map(callee -> outside(callee.owner() + "." + callee.name(), first, operands)))
                     .orElse(NOTHING);
+        }
+
+        private boolean isAccessor(Method target, List<Set<Source>> operands) {
+            return operands.contains(GIVEN) && of(target, operands).result.equals(GIVEN);
         }
 
         private Summary outside(String callee, Set<Source> first, List<Set<Source>> operands) {
@@ -291,10 +312,12 @@ final class FieldEffects {
                 return new Summary(Set.of(), EMPTY);
             }
             Set<String> filled = FILLING.matcher(callee).matches() ? filling(first) : Set.of();
-            boolean addsAllGiven = callee.endsWith("All") && madeOf(operands).equals(GIVEN);
+            fillsParameter |= FILLING.matcher(callee).matches() && first.equals(GIVEN);
+            boolean addsAllGiven = callee.endsWith("All") && operands.contains(GIVEN);
+            boolean isPart = (first.equals(GIVEN) && VIEWING.matcher(callee).matches()) || OPENING.matcher(callee).matches();
             return new Summary(
                     filled,
-                    OPENING.matcher(callee).matches() ? first : madeOf(operands),
+                    isPart ? first : madeOf(operands),
                     addsAllGiven ? Set.of() : filled);
         }
 
@@ -308,7 +331,7 @@ final class FieldEffects {
         }
 
         private static Set<Source> madeOf(List<Set<Source>> operands) {
-            return operands.stream().anyMatch(operand -> operand.containsAll(GIVEN)) ? GIVEN : OTHER;
+            return operands.stream().anyMatch(operand -> operand.containsAll(GIVEN)) ? DERIVED : OTHER;
         }
     }
 }

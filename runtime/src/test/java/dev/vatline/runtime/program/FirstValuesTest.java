@@ -95,12 +95,24 @@ class FirstValuesTest {
                 .matches(isEnough ? "" : ".*--vouch empty:app.A.n");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "any value that is made from a parameter is taken to be possibly empty",
-            withExceptions = AssertionError.class)
-    void norDoesOneStandForALoopThatAlwaysRuns() {
-        aLoopStandsOnlyForLoopsOverParameters("A(long given) { Map.of(1L, given).forEach(n::put); }", false);
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            A(long given) { Map.of(1L, given).forEach(n::put); }                         | false
+            A(long given) { for (long x : List.of(given)) n.put(1L, x); }                | false
+            A(long given) { for (long x : new long[] {given}) n.put(1L, x); }            | false
+            A(String given) { for (String x : given.split(",")) n.put(1L, 5L); }         | false
+            A(List<Long> given) { for (int i = 0; i < given.size() + 1; i++) n.put(1L, 5L); } | false
+            A(Optional<Map<Long, Long>> given) { given.orElse(Map.of(1L, 5L)).forEach(n::put); } | false
+            A(Map<Long, Long> given) { (given.isEmpty() ? Map.of(1L, 5L) : given).forEach(n::put); } | false
+            A(Map<Long, Long> given) { var all = new TreeMap<>(given); all.put(1L, 5L); all.forEach(n::put); } | false
+            A(Map<Long, Long> given) { given.put(1L, 5L); given.forEach(n::put); }       | false
+            record C(Map<Long, Long> m) { Map<Long, Long> all() { return Map.of(1L, 5L); } } A(C given) { given.all().forEach(n::put); } | false
+            record C(Map<Long, Long> m) {} A(C given) { given.m().forEach(n::put); }     | true
+            A(Map<Long, Long> given) { for (var x : given.entrySet()) n.put(x.getKey(), x.getValue()); } | true
+            A(List<Long> given) { for (int i = 0; i < given.size(); i++) n.put(given.get(i), 5L); } | true
+            """)
+    void norDoesOneStandForALoopOverWhatIsMadeFromAParameter(String constructors, boolean isEnough) {
+        aLoopStandsOnlyForLoopsOverParameters(constructors, isEnough);
     }
 
     @Test

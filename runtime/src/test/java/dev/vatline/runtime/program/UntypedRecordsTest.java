@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.values.RecordType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,7 @@ class UntypedRecordsTest {
 
     private byte[] jar = Jars.compile(EUROS);
     private LoadedProgram program = LoadedProgram.load(jar);
+    private final ClassLoader first = program.durableClass("app.A").getClassLoader();
     private RecordHistory history = RecordHistory.NONE;
     private final Bench bench = new Bench(delivery ->
             new TurnRunner(new TurnScope(delivery).recalling(history::of), program.codeOf("app")).run(_ -> null));
@@ -95,7 +97,7 @@ class UntypedRecordsTest {
 
     @Test
     void plainDataKeepsItsFormOrItsDateInAFieldAndInARow() {
-        bench.ask(object, "keep", List.of(new Money(5), json(99, 6), json(100, 700)));
+        bench.ask(object, "keep", List.of(euros(5), json(99, 6), json(100, 700)));
         bench.ask(object, "kept");
         switchAt(100, CENTS);
 
@@ -105,7 +107,7 @@ class UntypedRecordsTest {
 
     @Test
     void aMapThatMayBeInEitherFormIsRefused() {
-        bench.ask(object, "keep", new Money(5));
+        bench.ask(object, "keep", euros(5));
         assertThat(show(bench.ask(object, "copy"))).isEqualTo("[Money[amount=5]]");
         switchAt(100, CENTS);
 
@@ -116,7 +118,7 @@ class UntypedRecordsTest {
     void aMapThatIsEditedAfterAMigrationIsRefused() {
         switchAt(100, CENTS);
 
-        for (Object old : List.of(json(99, 5), new Money(5))) {
+        for (Object old : List.of(json(99, 5), euros(5))) {
             for (var edit : List.of(Map.entry("set", 700), Map.entry("set", 5), Map.entry("setEach", 700))) {
                 bench.ask(object, "keep", old);
                 bench.ask(object, edit.getKey(), edit.getValue());
@@ -144,6 +146,14 @@ class UntypedRecordsTest {
     }
 
     @Test
+    void norIsOneWhoseClassHasTheSameSimpleName() {
+        switchAt(100, CENTS);
+        bench.ask(object, "keep", new Money(500));
+
+        assertThatThrownBy(() -> show(bench.ask(object, "kept"))).hasMessageContaining("may be form 1 of Money");
+    }
+
+    @Test
     void oneThatFitsOnlyThePresentFormIsReadAsThat() {
         switchAt(100, CENTS.replace("Euros(long amount", "Euros(long euros").replace("old.amount", "old.euros"));
         bench.ask(object, "keep", new Quote(500));
@@ -153,7 +163,7 @@ class UntypedRecordsTest {
 
     @Test
     void onlyItsOwnClassMayLackAComponent() {
-        bench.ask(object, "keep", List.of(new Money(5), new Quote(6), Map.of("amount", 7), new Money(8)));
+        bench.ask(object, "keep", List.of(euros(5), new Quote(6), Map.of("amount", 7), euros(8)));
         switchAt(100, WITH_FEE);
         List<?> kept = (List<?>) bench.ask(object, "kept");
 
@@ -164,7 +174,7 @@ class UntypedRecordsTest {
 
     @Test
     void plainDataKeepsItsClassAndItsDateInAFieldThatAVersionLacks() {
-        bench.ask(object, "keep", List.of(new Money(5), json(99, 6)));
+        bench.ask(object, "keep", List.of(euros(5), json(99, 6)));
         switchAt(100, EUROS.replace("item", "other"));
         bench.ask(object, "keep", new Quote(7));
         switchAt(200, CENTS);
@@ -173,11 +183,11 @@ class UntypedRecordsTest {
                 .isEqualTo("[Money[amount=500], Money[amount=600]]");
     }
 
-    record Offer(Quote quote, Money sum) {}
+    record Offer(Quote quote, Object sum) {}
 
     @Test
     void aRecordIsKnownInsideAnotherAndAfterItsClassIsRenamed() {
-        bench.ask(object, "keep", new Offer(new Quote(500), new Money(5)));
+        bench.ask(object, "keep", new Offer(new Quote(500), euros(5)));
         switchAt(100, EUROS.replace("Money", "Sum"));
         switchAt(200, CENTS.replace("Money", "Cents"));
         Map<?, ?> kept = (Map<?, ?>) bench.ask(object, "kept");
@@ -189,7 +199,7 @@ class UntypedRecordsTest {
     @Test
     @ExpectedToFail(value = "nothing that has the record's class reads it", withExceptions = AssertionError.class)
     void aRecordThatIsKeptAsAnObjectIsShownInThePresentForm() {
-        bench.ask(object, "keep", new Money(5));
+        bench.ask(object, "keep", euros(5));
         switchAt(100, CENTS);
 
         assertThat(bench.ask(object, "kept")).isEqualTo(Map.of("amount", 500L));
@@ -211,9 +221,18 @@ class UntypedRecordsTest {
                 .isEqualTo(Map.of("amount", 500L));
     }
 
+    /** Of the first version's own class. */
+    private Object euros(long amount) {
+        try {
+            return RecordType.of(first.loadClass("app.Money")).make(new Object[] {amount});
+        } catch (ClassNotFoundException missing) {
+            throw new IllegalStateException(missing);
+        }
+    }
+
     private Object oldQuote() {
         long promise = bench.fresh(Names.Kind.PROMISE);
-        bench.settle(promise, Outcomes.of(new Money(5), bench.scope()));
+        bench.settle(promise, Outcomes.of(euros(5), bench.scope()));
         return bench.reference(promise);
     }
 
