@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -194,12 +195,20 @@ record Registry(
     /** The jars that {@link #revertNow} would compare if it ran now. */
     List<byte[]> jarsOfRollback(String name, Optional<Integer> version) {
         Registration at = programs.get(name);
-        return at == null
-                ? List.of()
-                : Stream.of(at.current(), version.orElse(at.previous()))
-                        .filter(each -> versions.has(name, each))
-                        .map(each -> past.jar(at.digest(each)))
-                        .toList();
+        if (at == null) {
+            return List.of();
+        }
+        int target = version.orElse(at.previous());
+        int later = at.has(target)
+                ? new Removals(past.saved(name))
+                        .unorderedAfter(target, at.digests())
+                        .size()
+                : 0;
+        return IntStream.concat(IntStream.of(at.current()), IntStream.rangeClosed(target, target + later))
+                .distinct()
+                .filter(each -> versions.has(name, each))
+                .mapToObj(each -> past.jar(at.digest(each)))
+                .toList();
     }
 
     @Override
@@ -227,6 +236,13 @@ record Registry(
         if (!moved.isEmpty()) {
             throw new Refusals.UpgradeRefused(String.join("\n", moved.values()) + "\nTo run version " + target
                     + " all the same, upgrade to its jar");
+        }
+        Removals removals = new Removals(past.saved(name));
+        List<Schema> later = removals.unorderedAfter(target, before.digests()).stream()
+                .map(each -> jars.containsKey(each) ? past.stored(each) : Schema.empty())
+                .toList();
+        if (!later.isEmpty()) {
+            schemas.put(name, removals.orderedFrom(target, digest, later));
         }
         return change(name, before, before.digests(), target, before.reach());
     }

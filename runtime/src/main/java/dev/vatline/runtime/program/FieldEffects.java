@@ -281,7 +281,9 @@ final class FieldEffects {
                     .flatMap(Set::stream)
                     .anyMatch(source -> source.kind != Kind.GIVEN && source.kind != Kind.OTHER);
             return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
-                    .map(target -> isHandedAnything || isAccessor(target, operands) ? of(target, operands) : new Summary(Set.of(), madeOf(operands)))
+                    .map(target -> isHandedAnything || isAccessor(target, operands)
+                            ? of(target, operands)
+                            : new Summary(Set.of(), madeOf(operands)))
                     .reduce((one, other) -> new Summary(
                             common(one.facts, other.facts),
                             either(one.result, other.result),
@@ -314,11 +316,9 @@ final class FieldEffects {
             Set<String> filled = FILLING.matcher(callee).matches() ? filling(first) : Set.of();
             fillsParameter |= FILLING.matcher(callee).matches() && first.equals(GIVEN);
             boolean addsAllGiven = callee.endsWith("All") && operands.contains(GIVEN);
-            boolean isPart = (first.equals(GIVEN) && VIEWING.matcher(callee).matches()) || OPENING.matcher(callee).matches();
-            return new Summary(
-                    filled,
-                    isPart ? first : madeOf(operands),
-                    addsAllGiven ? Set.of() : filled);
+            boolean isPart = (first.equals(GIVEN) && VIEWING.matcher(callee).matches())
+                    || OPENING.matcher(callee).matches();
+            return new Summary(filled, isPart ? first : madeOf(operands), addsAllGiven ? Set.of() : filled);
         }
 
         private static Set<String> filling(Set<Source> container) {

@@ -22,7 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class RegistryTest {
@@ -110,6 +113,33 @@ class RegistryTest {
                         .outcome()
                         .toString())
                 .contains("key was Long and is now String");
+    }
+
+    @Test
+    void aRollbackOrdersTheRemovalsOfAnEarlierRelease() {
+        String source = "record Pay(long sum %s) {} class App extends Durable<Void> { Pay last; }";
+        release(source.formatted(""), FrontDesk.Intent.DEPLOY);
+        finish(release(source.formatted(", long fee"), FrontDesk.Intent.UPGRADE));
+        String last = source.formatted("").replace("Pay last;", "Pay last; int n;");
+        finish(release(last, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
+        // That release has no numbers, which reads as zero.
+        var none = new Schema.Part(Schema.Role.CONTENT, "", "0", Optional.empty(), Set.of());
+        var numbers = Map.of("removal of app.App.last.fee", none, "version " + Jar.digest(Jars.compile(last)), none);
+        bench.ask(
+                HOST,
+                "inheritHistory",
+                "app",
+                new Schema(new TreeMap<>(numbers), Schema.empty().signatures(), true));
+
+        finish(revert(1));
+
+        assertThat(historySent()).containsPattern("removal of app.App.last.fee=[^}]*type=" + (Integer.MIN_VALUE + 3));
+    }
+
+    private String historySent() {
+        Turn push = bench.call(HOST, "push", "app", 1, true);
+        return PlainValues.of(Bench.acts(push, Act.Send.class).getFirst().message())
+                .toString();
     }
 
     @Test

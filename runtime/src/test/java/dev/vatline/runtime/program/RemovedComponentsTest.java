@@ -10,7 +10,10 @@ import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.wire.Act;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +56,8 @@ class RemovedComponentsTest {
             "app",
             new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
                     ::run);
+    private final List<byte[]> versions = new ArrayList<>();
+    private final Map<String, Schema> schemas = new HashMap<>();
     private Schema history;
     private boolean notesOrder;
     private boolean sendsHistory = true;
@@ -147,25 +152,41 @@ class RemovedComponentsTest {
         assertThat(kernel.ask(vat, "find")).asString().doesNotContain("4111");
     }
 
-    @Test
-    void aVersionFromBeforeItWasAddedStillPassesItOn() {
-        notesOrder = true;
-        addRemoveAndRollBack();
-    }
-
-    @Test
-    @ExpectedToFail(value = "That history does not say which version removed it", withExceptions = AssertionError.class)
-    void soItDoesIfAnEarlierReleaseMadeTheUpgrades() {
-        addRemoveAndRollBack();
-    }
-
-    private void addRemoveAndRollBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVersionFromBeforeItWasAddedStillPassesItOn(boolean didThisReleaseUpgrade) {
+        notesOrder = didThisReleaseUpgrade;
         upgrade(CARD, FEE);
         kernel.call(vat, "keep", new Charged("bo", 25));
         upgrade("", "");
-        install(first);
+        rollBackTo(1);
 
         assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
+    }
+
+    @Test
+    void rollbacksTellAnEarlierReleasesRemovalsApart() {
+        upgrade("", "");
+        upgrade("", FEE);
+        kernel.call(vat, "keep", new Charged("bo", 25));
+        upgrade("", ", Optional<Long> other");
+
+        for (int version : new int[] {2, 1, 4, 2, 1}) {
+            rollBackTo(version);
+            assertThat(kernel.ask(vat, "find").toString().contains("4111")).isEqualTo(version == 1);
+            assertThat(kernel.ask(vat, "refund").toString().contains("25")).isEqualTo(version < 4);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing tells it from the one that was added again", withExceptions = AssertionError.class)
+    void oneThatWasAddedAgainHoldsUpNoCallAfterARollback() {
+        notesOrder = true;
+        upgrade("", "");
+        upgrade(CARD, FEE);
+        rollBackTo(2);
+
+        assertThat(kernel.call(vat, "go", "call").isParked()).isFalse();
     }
 
     @Test
@@ -226,14 +247,26 @@ class RemovedComponentsTest {
         Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
         Schema merged = history == null ? schema : new Upgrade(history, schema).merged();
         history = history == null || !notesOrder ? merged : new Removals(history).continuedIn(merged, Jar.digest(jar));
-        if (sendsHistory) {
-            kernel.ask(Names.host(0), "keepHistory", "app", history);
-        }
+        versions.add(jar);
+        schemas.put(Jar.digest(jar), schema);
         install(jar);
         return jar;
     }
 
+    private void rollBackTo(int version) {
+        List<String> digests = versions.stream().map(Jar::digest).toList();
+        List<Schema> later = new Removals(history)
+                .unorderedAfter(version, digests).stream().map(schemas::get).toList();
+        if (!later.isEmpty()) {
+            history = new Removals(history).orderedFrom(version, digests.get(version - 1), later);
+        }
+        install(versions.get(version - 1));
+    }
+
     private void install(byte[] jar) {
+        if (sendsHistory) {
+            kernel.ask(Names.host(0), "keepHistory", "app", history);
+        }
         kernel.ask(
                 Names.host(0),
                 "install",

@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.values.RecordType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.PlainRecord;
+import dev.vatline.values.RecordType;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
