@@ -132,5 +132,5 @@ The heal's burst also made 27 nodes judge their machines slow. [Recovery](recove
 ### Left open
 
 - The balancer ordered about 300 moves in ten minutes. Most came as a load began or ended, many of them off loops that were under a quarter busy, and evening the counts sent others back. Three fell among the timed `far` chains.
-  A least load for a copy was tried in the model and taken out, because it left followers beside hot kernels.
+  A copy now needs [a least load](bugs/balancer-copied-off-idle-nodes.md).
 - In the first minute, many nodes logged that a peer answered only through another. This network is slow to carry a pair's first packets, which may be all that it was.

@@ -1,5 +1,8 @@
 package dev.vatline.platform;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -8,6 +11,8 @@ import java.util.SequencedSet;
 /**
  * Starts a port's handshakes one at a time. On a small machine it rests for as long as they took, so a storm of them gets about
  * half a core. Among equals the newest goes first, since the oldest is about to be given up. It belongs to its loop.
+ *
+ * <p>A machine that dials faster than it is served goes behind all others, until none of its handshakes waits.
  */
 public final class HandshakeQueue {
     /** A process's first handshakes are slow because they load TLS, which is no reason to rest for long. */
@@ -18,9 +23,22 @@ public final class HandshakeQueue {
 
     private static final int AMPLE_CORES = 4;
 
+    /** Enough for all the connections that one node opens at once. */
+    private static final int USUAL_BURST = 64;
+
+    private record Source(Object machine, Precedence precedence) {}
+
+    /** One source's handshakes since it last had none waiting. */
+    private static final class Burst {
+        long added;
+        long ended;
+    }
+
     private final Loop loop;
     private final boolean rests;
-    private final Map<Precedence, SequencedSet<Runnable>> waiting = new EnumMap<>(Precedence.class);
+    private final Map<Precedence, SequencedMap<Runnable, Source>> waiting = new EnumMap<>(Precedence.class);
+    private final Map<Precedence, SequencedMap<Runnable, Source>> flooding = new EnumMap<>(Precedence.class);
+    private final Map<Source, Burst> bursts = new HashMap<>();
     private long owedNanos;
     private boolean isActive;
 
@@ -30,29 +48,45 @@ public final class HandshakeQueue {
     }
 
     /** Returns a way to withdraw the handshake, for when its connection closes first. */
-    public Loop.Timer add(Precedence precedence, Runnable handshake) {
-        SequencedSet<Runnable> equals = waiting.computeIfAbsent(precedence, _ -> new LinkedHashSet<>());
-        equals.add(handshake);
+    public Loop.Timer add(Object machine, Precedence precedence, Runnable handshake) {
+        Source source = new Source(machine, precedence);
+        boolean floods = ++bursts.computeIfAbsent(source, _ -> new Burst()).added > USUAL_BURST;
+        SequencedMap<Runnable, Source> equals = (floods ? flooding : waiting).computeIfAbsent(precedence, _ -> new LinkedHashMap<>());
+        equals.put(handshake, source);
         if (!isActive) {
             isActive = true;
             loop.execute(this::startNext);
         }
-        return () -> equals.remove(handshake);
+        return () -> {
+            if (equals.remove(handshake) != null) {
+                ended(source);
+            }
+        };
     }
 
     private void startNext() {
-        for (SequencedSet<Runnable> equals : waiting.values()) {
+        isActive = startNext(waiting) || startNext(flooding);
+    }
+
+    private boolean startNext(Map<Precedence, SequencedMap<Runnable, Source>> handshakes) {
+        for (SequencedMap<Runnable, Source> equals : handshakes.values()) {
             if (!equals.isEmpty()) {
+                Map.Entry<Runnable, Source> next = equals.pollLastEntry();
+                ended(next.getValue());
                 long startNanos = loop.steadyNanos();
                 try {
-                    equals.removeLast().run();
+                    next.getKey().run();
                 } finally {
                     restAfter(loop.steadyNanos() - startNanos);
                 }
-                return;
+                return true;
             }
         }
-        isActive = false;
+        return false;
+    }
+
+    private void ended(Source source) {
+        bursts.computeIfPresent(source, (_, burst) -> ++burst.ended == burst.added ? null : burst);
     }
 
     private void restAfter(long workNanos) {

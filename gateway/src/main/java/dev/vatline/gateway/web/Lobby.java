@@ -1,5 +1,6 @@
 package dev.vatline.gateway.web;
 
+import dev.vatline.platform.netty.WaitingRoom;
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
@@ -18,8 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's connections, bounded in number. A connection is a stranger until it has shown a token. When there are too
- * many strangers the oldest goes, so holding connections open cannot keep others out.
+ * One loop's connections, bounded in number. A connection is a stranger until it has shown a token.
  */
 final class Lobby {
     private static final int MOST_STRANGERS = 1024;
@@ -32,9 +32,8 @@ final class Lobby {
     final NettyLoop loop;
 
     private final Supplier<@Nullable SslContext> certificates;
-    private final int mostStrangers;
     private final int mostAdmitted;
-    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private final WaitingRoom<Channel> strangers;
     private final Set<Channel> admitted = new HashSet<>();
     private final Inflow inflow;
     private boolean isFinishing;
@@ -46,15 +45,15 @@ final class Lobby {
         this.loop = loop;
         inflow = new Inflow(
                 loop, Runtime.getRuntime().maxMemory() / 16 / site.web().threads(), unsaved);
-        mostStrangers = Math.ceilDiv(MOST_STRANGERS, site.web().threads());
+        strangers = new WaitingRoom<>(Math.ceilDiv(MOST_STRANGERS, site.web().threads()));
         mostAdmitted = Math.ceilDiv(site.web().maxConnections(), site.web().threads());
     }
 
     void enter(Channel socket) {
-        if (strangers.size() == mostStrangers) {
-            var _ = strangers.removeFirst().close();
+        Channel oldest = strangers.add(socket, WaitingRoom.machineOf(socket));
+        if (oldest != null) {
+            var _ = oldest.close();
         }
-        strangers.add(socket);
         var _ = socket.closeFuture().addListener(_ -> strangers.remove(socket));
         socket.config().setAutoRead(false);
         SslContext tls = certificates.get();
@@ -72,7 +71,7 @@ final class Lobby {
 
     /** False if there is no room. */
     boolean admit(Channel socket) {
-        if (strangers.contains(socket)) {
+        if (strangers.all().contains(socket)) {
             if (admitted.size() == mostAdmitted) {
                 return false;
             }
@@ -84,7 +83,7 @@ final class Lobby {
     }
 
     boolean isStranger(Channel socket) {
-        return strangers.contains(socket);
+        return strangers.all().contains(socket);
     }
 
     /** Completes once no answer is owed. From now on each answer ends its connection, so that callers go to another node. */
@@ -100,7 +99,7 @@ final class Lobby {
 
     private void finish(CompletableFuture<Void> finished) {
         isFinishing = true;
-        if (Stream.concat(strangers.stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
+        if (Stream.concat(strangers.all().stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
             loop.schedule(FINISH_POLL_NANOS, () -> finish(finished));
         } else {
             finished.complete(null);

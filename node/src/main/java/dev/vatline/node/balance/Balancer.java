@@ -29,6 +29,9 @@ public final class Balancer {
     /** A follower takes little of a busy loop, so below this much of the mean it goes only to a node with fewer replicas. */
     private static final double HOT = 1.5;
 
+    /** Calls hardly wait in a loop that is less busy than this, so relief is not worth a copy. */
+    private static final double LEAST_LOAD_FOR_A_COPY = 0.2;
+
     /** With the load that it would leave on the loop that gains, and on the one that is relieved, and how far off those may be. */
     private record Option(Shift shift, double peak, double left, double doubt) {}
 
@@ -111,7 +114,7 @@ public final class Balancer {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != Charter.KEEPERS;
         boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
-        boolean mayCopy = leads || table.slowness(from) == 1 || table.hasStayedSlow(from);
+        boolean mayCopy = table.load(source) >= LEAST_LOAD_FOR_A_COPY && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
                 .filter(node -> table.slowness(from) > 1 || table.isKnown(node))

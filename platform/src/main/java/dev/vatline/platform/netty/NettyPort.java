@@ -40,7 +40,7 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
                 new HandshakeQueue(handshakes, Runtime.getRuntime().availableProcessors());
         return new NettyPort(handshakes, FileHandles.LIMIT / 4 * 3, channel -> {
             var connection = new AcceptedConnection(tls, handshakes, home, acceptor, strangers);
-            strangers.add(connection);
+            strangers.add(connection, WaitingRoom.machineOf(channel));
             channel.pipeline().addLast(new HandshakeTurn(tls, queue), connection.attach(channel));
             handshakes.eventLoop().register(channel);
         });

@@ -1,5 +1,6 @@
 package dev.vatline.platform.netty;
 
+import java.util.HashMap;
 import dev.vatline.platform.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -7,8 +8,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connections of one port that have proved nothing yet, bounded in number and time. When there are too many the
- * oldest goes, so holding connections open cannot keep others out. It belongs to the port's loop.
+ * The connections of one port that have proved nothing yet, bounded in number and time. It belongs to the port's loop.
  */
 final class Strangers {
     /** All of a failed leader's clients come at once, and each that is turned away wastes half a handshake. */
@@ -19,30 +19,35 @@ final class Strangers {
     private final NettyLoop loop;
     private final int most;
     private final long waitNanos;
-    private final SequencedMap<AcceptedConnection, Loop.Timer> deadlines = new LinkedHashMap<>();
+    private final WaitingRoom<AcceptedConnection> room;
+    private final Map<AcceptedConnection, Loop.Timer> deadlines = new HashMap<>();
 
     Strangers(NettyLoop loop, int most, long waitNanos) {
         this.loop = loop;
         this.most = most;
+        room = new WaitingRoom<>(most);
         this.waitNanos = waitNanos;
     }
 
-    void add(AcceptedConnection connection) {
-        if (deadlines.size() == most) {
-            Map.Entry<AcceptedConnection, Loop.Timer> oldest = deadlines.pollFirstEntry();
-            oldest.getValue().cancel();
-            oldest.getKey().turnAway("more than " + most + " connections were waiting to be admitted");
+    void add(AcceptedConnection connection, Object machine) {
+        AcceptedConnection oldest = room.add(connection, machine);
+        if (oldest != null) {
+            forget(oldest);
+            oldest.turnAway("more than " + most + " connections were waiting to be admitted");
         }
         deadlines.put(connection, loop.schedule(waitNanos, () -> connection.turnAway("not admitted in time")));
     }
 
     /** May be called from any loop. */
     void remove(AcceptedConnection connection) {
-        loop.execute(() -> {
-            Loop.Timer deadline = deadlines.remove(connection);
-            if (deadline != null) {
-                deadline.cancel();
-            }
-        });
+        loop.execute(() -> forget(connection));
+    }
+
+    private void forget(AcceptedConnection connection) {
+        room.remove(connection);
+        Loop.Timer deadline = deadlines.remove(connection);
+        if (deadline != null) {
+            deadline.cancel();
+        }
     }
 }

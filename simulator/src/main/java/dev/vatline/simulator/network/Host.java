@@ -161,7 +161,7 @@ public final class Host implements Network {
             if (far == null) {
                 then.run();
             } else {
-                far.loop.execute(() -> far.queue.add(precedence, () -> {
+                far.loop.execute(() -> far.queue.add(name, precedence, () -> {
                     if (!dialler.other().isClosed()) {
                         acceptor.doHandshake(then);
                     } else {

@@ -140,9 +140,6 @@ class BalanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a loop counts as overloaded by its region's mean, however low that is",
-            withExceptions = AssertionError.class)
     void noReplicaIsCopiedOffALoopThatIsNearlyIdle() {
         World world = plan.nodesPerRegion(8).start();
         Operator operator = new Operator(world, "east");

@@ -100,7 +100,7 @@ class ControlPathTest {
                 new SimulatedProcess(timeline, 0).on(processor).newLoop(), processor.cores());
         List<String> started = new ArrayList<>();
         for (String each : List.of("CLIENT old", "NODE a", "CLIENT gone", "CLIENT new", "REPLICA b")) {
-            var place = queue.add(Precedence.valueOf(each.substring(0, each.indexOf(' '))), () -> {
+            var place = queue.add("one machine", Precedence.valueOf(each.substring(0, each.indexOf(' '))), () -> {
                 started.add(each + " at " + timeline.nowNanos() / 1_000_000);
                 processor.compute(3_000_000);
             });

@@ -14,7 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeFloodTest {
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aClientConnectsWhileOneStrangerDialsWithoutPause() {
         World world = World.plan()
                 .regions("east")
