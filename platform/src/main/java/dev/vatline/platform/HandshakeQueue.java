@@ -1,12 +1,10 @@
 package dev.vatline.platform;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 
 /**
  * Starts a port's handshakes one at a time. On a small machine it rests for as long as they took, so a storm of them gets about
@@ -51,7 +49,8 @@ public final class HandshakeQueue {
     public Loop.Timer add(Object machine, Precedence precedence, Runnable handshake) {
         Source source = new Source(machine, precedence);
         boolean floods = ++bursts.computeIfAbsent(source, _ -> new Burst()).added > USUAL_BURST;
-        SequencedMap<Runnable, Source> equals = (floods ? flooding : waiting).computeIfAbsent(precedence, _ -> new LinkedHashMap<>());
+        SequencedMap<Runnable, Source> equals =
+                (floods ? flooding : waiting).computeIfAbsent(precedence, _ -> new LinkedHashMap<>());
         equals.put(handshake, source);
         if (!isActive) {
             isActive = true;

@@ -85,8 +85,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
     }
 
     /** Its value, if the vat knows that and it needs a migration. */
-    @Nullable
-    Object migrated(Scope scope) {
+    private @Nullable Object migrated(Scope scope) {
         if (!(value instanceof Scalar)
                 && scope.knowsValueOf(handle)
                 && Shapes.anyPart(

@@ -54,8 +54,6 @@ public final class ValueWriter {
     private boolean isSent;
     private boolean isCall;
     private boolean namesClasses;
-    private boolean migratesPromises;
-    private boolean hasMigratedPromises;
     private @Nullable Repeats repeats;
     private @Nullable Dates dates;
     private @Nullable BitSet ordered;
@@ -247,34 +245,12 @@ public final class ValueWriter {
         } else if (value instanceof Double number) {
             out.number(number.doubleValue());
         } else if (value instanceof NamedPromise<?> promise) {
-            promise(promise);
+            reference(promise.handle());
         } else if (value == null) {
             out.single(Cbor.NULL);
         } else {
             otherValue(value);
         }
-    }
-
-    private void promise(NamedPromise<?> promise) {
-        Object migrated = migratesPromises ? promise.migrated(scope) : null;
-        if (migrated == null) {
-            reference(promise.handle());
-        } else {
-            // A promise inside that value may lead back to this one.
-            migratesPromises = false;
-            hasMigratedPromises = true;
-            settled(migrated);
-            migratesPromises = true;
-        }
-    }
-
-    /** Has each promise of a record in an earlier form written as its value, for a reader who has no types. */
-    void migratePromises() {
-        migratesPromises = true;
-    }
-
-    boolean hasMigratedPromises() {
-        return hasMigratedPromises;
     }
 
     private void otherValue(Object value) {

@@ -15,19 +15,6 @@ public final class Values {
     /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
     public static Value encode(@Nullable Object object, Scope scope) {
         ValueWriter out = ValueWriter.start(scope);
-        out.migratePromises();
-        try {
-            return writeResult(object, out, scope);
-        } catch (ValueException error) {
-            if (!out.hasMigratedPromises()) {
-                throw error;
-            }
-            // Their values need not fit in one.
-            return writeResult(object, ValueWriter.start(scope), scope);
-        }
-    }
-
-    private static Value writeResult(@Nullable Object object, ValueWriter out, Scope scope) {
         out.expectSent();
         out.restore(scope.kept(), KeptComponents.Use.RESULT);
         out.value(object);

@@ -1,17 +1,15 @@
 package dev.vatline.gateway.web;
 
-import dev.vatline.platform.netty.WaitingRoom;
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.WaitingRoom;
 import dev.vatline.runtime.program.Meter;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -114,7 +114,8 @@ public final class Balancer {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != Charter.KEEPERS;
         boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
-        boolean mayCopy = table.load(source) >= LEAST_LOAD_FOR_A_COPY && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));
+        boolean mayCopy = table.load(source) >= LEAST_LOAD_FOR_A_COPY
+                && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
                 .filter(node -> table.slowness(from) > 1 || table.isKnown(node))

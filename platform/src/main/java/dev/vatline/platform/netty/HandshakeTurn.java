@@ -26,7 +26,8 @@ final class HandshakeTurn extends AbstractSniHandler<Boolean> {
     protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
         context.channel().config().setAutoRead(false);
         Promise<Boolean> hasTurn = context.executor().newPromise();
-        Loop.Timer place = queue.add(WaitingRoom.machineOf(context.channel()), Tls.precedenceOf(serverName), () -> hasTurn.trySuccess(true));
+        Loop.Timer place = queue.add(
+                WaitingRoom.machineOf(context.channel()), Tls.precedenceOf(serverName), () -> hasTurn.trySuccess(true));
         context.channel().closeFuture().addListener(_ -> {
             if (hasTurn.trySuccess(false)) {
                 place.cancel();

@@ -1,10 +1,8 @@
 package dev.vatline.platform.netty;
 
-import java.util.HashMap;
 import dev.vatline.platform.Loop;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**

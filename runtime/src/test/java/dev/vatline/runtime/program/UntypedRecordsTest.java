@@ -213,6 +213,17 @@ class UntypedRecordsTest {
     }
 
     @Test
+    void aSettledPromiseInsideAResultStaysTheSamePromise() {
+        switchAt(100, CENTS);
+        Object quote = oldQuote();
+
+        assertThat(bench.ask(object, "wrap", quote)).isEqualTo(List.of(quote));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only its value could be migrated, and that is not the promise",
+            withExceptions = AssertionError.class)
     void aSettledPromiseInsideAResultIsShownInThePresentForm() {
         switchAt(100, CENTS);
 

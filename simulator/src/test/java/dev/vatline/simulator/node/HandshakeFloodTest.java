@@ -10,7 +10,6 @@ import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HandshakeFloodTest {
     @Test
