@@ -13,11 +13,10 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Long steps | [Two scans](bounded-steps.md#what-still-grows) lack a bound. Clients' requests and hosts' turns claim nothing from the [node's budget](bugs/heavy-turns-filled-the-heap-together.md), so heavy ones in several kernels may fill the heap. |
+| Long steps | [Two scans](bounded-steps.md#what-still-grows) lack a bound. |
 | `abandon` | Its repairs are in the command's heap, so a loss that breaks millions of promises may not fit. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |
 | Posts | Stopping all nodes at once lost one answer of four. A full disk may make a post with a large reply repeat. |
-| Heavy turns | One that reads `now()` may run again and again if its wait for the heap passes four seconds. |
 | `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 
 ## Misleading messages

@@ -68,8 +68,12 @@ public interface Kernel {
     /** The same, for a client that its node welcomed {@code waitedMillis} ago. Nothing that it sends here is older. */
     void clientConnected(long connection, Principal principal, long waitedMillis);
 
-    /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */
-    void receiveFromClient(long connection, byte[] packet);
+    /**
+     * Takes a packet from a client. If it is malformed, this throws and nothing has changed.
+     *
+     * @return false if a request in it must wait for memory. The packet must then soon be given again, before any later one.
+     */
+    boolean receiveFromClient(long connection, byte[] packet);
 
     void clientDisconnected(long connection);
 

@@ -150,12 +150,13 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void receiveFromClient(long connection, byte[] packet) {
+    public boolean receiveFromClient(long connection, byte[] packet) {
         long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
         agenda.workFor(hosting.clients.flowOf(connection));
-        hosting.clients.receive(connection, packet);
+        boolean isTaken = hosting.clients.receive(connection, packet);
         workNanos += pressure.nanos() - startNanos;
+        return isTaken;
     }
 
     @Override

@@ -127,6 +127,7 @@ public final class Hosting {
                 openCalls,
                 rows,
                 keys,
+                turns.heapWaits,
                 protocol,
                 surroundings::isKernel);
         clients = new Clients(

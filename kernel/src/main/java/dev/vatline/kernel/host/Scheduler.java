@@ -251,6 +251,10 @@ public record Scheduler(
         if (mail instanceof Mail.Delivery(Call call) && parking.putsOff(vat, call)) {
             return;
         }
+        if (mail instanceof Mail.Told told
+                && turns.heapWaits.putsOff(vat, told.answer().copies())) {
+            return;
+        }
         if (mail instanceof Mail.Resume(long object) && parking.drain(vat, object)) {
             return;
         }

@@ -141,6 +141,17 @@ public final class Transit {
         return answers;
     }
 
+    /** How many copies these would be if they were delivered now. */
+    public long count(List<Copy> copies) {
+        long count = copies.size();
+        if (Copy.hasTickets(copies)) {
+            for (Answer answer : answersTo(copies)) {
+                count += answer.copies().size();
+            }
+        }
+        return count;
+    }
+
     void own(long ticket, long holder, long promise) {
         tickets.put(ticket, 0, new Ticket.Owned(holder, promise));
     }

@@ -49,19 +49,13 @@ public final class TurnSize {
         this.mostBytes = mostBytes;
     }
 
-    /** Shortens the long paths that lawful acts would send. Returns a failure if the acts are too heavy all the same. */
-    public static Outcome.@Nullable Failure check(
-            Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
-        return refusal(weigh(protocol, holder, acts, outcome, mostBytes), mostBytes);
-    }
-
     public static Outcome.@Nullable Failure refusal(long bytes, long mostBytes) {
         return bytes > mostBytes
                 ? Errors.overLimit("the memory in bytes for the references that are sent or awaited", bytes, mostBytes)
                 : null;
     }
 
-    /** As {@link #check}, but returns their weight, or some weight over {@code mostBytes}. */
+    /** Shortens the long paths that lawful acts would send, and returns their weight, or some weight over {@code mostBytes}. */
     public static long weigh(Protocol protocol, long holder, List<Act> acts, Outcome outcome, long mostBytes) {
         TurnSize turnSize = new TurnSize(protocol, holder, mostBytes);
         long lastResult = Names.NONE;

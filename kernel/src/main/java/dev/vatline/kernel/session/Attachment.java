@@ -29,6 +29,11 @@ final class Attachment {
     /** How much later its process may have begun than its session says, until that shows that it is alive. */
     long doubtMillis;
 
+    /** What the request that stopped its last packet must claim, and how many messages came before that one. */
+    long awaitedHeapBytes;
+
+    int takenMessages;
+
     boolean isOver;
     boolean isGreeted;
     long eventsSent;

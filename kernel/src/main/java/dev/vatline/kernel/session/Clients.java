@@ -66,23 +66,31 @@ public final class Clients {
         }
     }
 
-    public void receive(long connection, byte[] packet) {
+    /** Returns false if a request in it lacks memory. The same packet must then come again. */
+    public boolean receive(long connection, byte[] packet) {
         Attachment attachment = connections.get(connection);
         if (attachment == null || attachment.isOver) {
-            return;
+            return true;
+        }
+        if (!requests.claims(attachment, attachment.awaitedHeapBytes)) {
+            return false;
         }
         Part part = PartPackets.decode(packet);
         if (part != null) {
             attachment.parts.add(part);
-            return;
+            return true;
         }
         Decoder in = attachment.parts.open(packet).spendingAtMost((long) requests.mostBytes() + ACTS_BYTES);
-        for (FromClient message : FromClient.decode(in)) {
-            if (!attachment.isOver) {
-                receive(attachment, message);
+        List<FromClient> messages = FromClient.decode(in);
+        for (; attachment.takenMessages < messages.size() && !attachment.isOver; attachment.takenMessages++) {
+            receive(attachment, messages.get(attachment.takenMessages));
+            if (attachment.awaitedHeapBytes > 0) {
+                return false;
             }
         }
+        attachment.takenMessages = 0;
         attachment.parts.clear();
+        return true;
     }
 
     /** The flow that a connection's requests belong to. */
@@ -156,7 +164,7 @@ public final class Clients {
     private void run(Attachment attachment, Session session, FromClient.Request request) {
         Outcome.Failure cut = requests.cut(session, request);
         if (cut == null) {
-            attachment.debt.add(requests.run(session, attachment.principal, request));
+            requests.run(session, attachment, request);
         } else {
             sessions.partings.remember(session, cut.message());
             leave(attachment, Cause.CUT, cut.message(), Long.MAX_VALUE);

@@ -7,13 +7,13 @@ import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.order.Actor;
-import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.TurnSize;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Effects;
+import dev.vatline.kernel.vat.HeapWaits;
 import dev.vatline.kernel.vat.Rules;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
@@ -43,6 +43,7 @@ public final class Requests {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final IdempotencyKeys keys;
+    private final HeapWaits heapWaits;
     private final Protocol protocol;
     private final IntPredicate isKernel;
 
@@ -57,6 +58,7 @@ public final class Requests {
             OpenCalls openCalls,
             SessionRows rows,
             IdempotencyKeys keys,
+            HeapWaits heapWaits,
             Protocol protocol,
             IntPredicate isKernel) {
         this.isKernel = isKernel;
@@ -68,6 +70,7 @@ public final class Requests {
         this.openCalls = openCalls;
         this.rows = rows;
         this.keys = keys;
+        this.heapWaits = heapWaits;
         this.protocol = protocol;
     }
 
@@ -98,19 +101,35 @@ public final class Requests {
         return false;
     }
 
-    /** Runs a request, and returns what the client owes for it. */
-    Debt run(Session session, Principal principal, FromClient.Request request) {
+    /** Claims the memory for a connection's request, or notes how much that waits for. */
+    boolean claims(Attachment attachment, long bytes) {
+        boolean isGiven = heapWaits.admitsRequest(attachment.session, bytes);
+        attachment.awaitedHeapBytes = isGiven ? 0 : bytes;
+        return isGiven;
+    }
+
+    /** Runs a request, and charges its client. One that lacks memory has no effect, and sets {@link Attachment#awaitedHeapBytes}. */
+    void run(Session session, Attachment attachment, FromClient.Request request) {
+        Principal principal = attachment.principal;
+        Rights rights = new Rights(session, session.reach(request.acts().size()));
+        long entryBytes = heapWaits.entryBytes(request.acts(), Outcome.Data.NOTHING, Names.NONE, rights);
+        if (!claims(attachment, entryBytes)) {
+            return;
+        }
         Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
         if (trace != null) {
             observer.acted(session.id, request.acts(), Outcome.Data.NOTHING);
         }
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
-        long reach = session.reach(request.acts().size());
-        Rights rights = new Rights(session, reach);
         Outcome.Failure breach = Rules.check(caps, actor, rights, request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {
-            breach = TurnSize.check(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
+            long bytes = TurnSize.weigh(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
+            breach = TurnSize.refusal(bytes, caps.nodeBytes());
+            if (breach == null && !heapWaits.claims(session.id, bytes)) {
+                attachment.awaitedHeapBytes = bytes;
+                return;
+            }
         }
         if (breach == null) {
             breach = checkMethods(principal, request.acts());
@@ -141,7 +160,7 @@ public final class Requests {
         session.savedRequest = request.sequence();
         events.noteNews(session.id);
         protocol.router.endStep();
-        return actor.debt();
+        attachment.debt.add(actor.debt());
     }
 
     /** Makes the results that the client keeps, as failed promises, since requests that use them may be on their way. */

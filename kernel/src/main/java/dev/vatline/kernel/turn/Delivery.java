@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One message for one object, and all that its turn can read. It is valid only during that turn. */
@@ -143,6 +144,14 @@ public interface Delivery {
      */
     default void whenSaved(Runnable action) {
         action.run();
+    }
+
+    /**
+     * Tells a listener whether the turn's acts took effect. They do not if they break a rule, or if the turn must wait and run again.
+     * It is not told if the kernel stops while the turn waits.
+     */
+    default void whenDecided(Consumer<Boolean> listener) {
+        listener.accept(true);
     }
 
     /** One of a kernel's vats. */

@@ -1,14 +1,19 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import java.util.List;
 
 /**
  * Has a turn with very many references wait while other kernels' batches hold theirs. Each such turn may use the node's whole heap.
- * One that must wait has no effect, and runs again once its vat has been given the memory.
+ * One that must wait has no effect, and runs again once its vat has been given the memory. A call or an answer that brings very many
+ * references waits before it is read, and a client's request before it runs.
  */
 public final class HeapWaits {
     private static final long POLL_MILLIS = 10;
@@ -16,39 +21,64 @@ public final class HeapWaits {
     public Pressure pressure = Pressure.NONE;
 
     private final Store store;
+    private final Transit transit;
     private final long nodeBytes;
 
     /** All the node's kernels can take this much at once. */
     private final long freeBytes;
 
-    HeapWaits(Store store, Caps caps) {
+    HeapWaits(Store store, Caps caps, Transit transit) {
         this.store = store;
+        this.transit = transit;
         nodeBytes = caps.nodeBytes();
         freeBytes = caps.heapBytes() / 4;
     }
 
     /** Whether a vat still lacks the memory for its last turn. It then pauses. */
     public boolean holdsUp(Vat vat) {
-        if (vat.awaitedHeapBytes == 0 || claims(vat, vat.awaitedHeapBytes)) {
+        if (vat.awaitedHeapBytes == 0) {
             return false;
         }
-        vat.pauseMillis = POLL_MILLIS;
-        return true;
+        boolean waits = !claims(vat.id, vat.awaitedHeapBytes);
+        TimeWaits.noteHeapWait(vat, waits, store.timeMillis());
+        if (waits) {
+            vat.pauseMillis = POLL_MILLIS;
+        }
+        return waits;
     }
 
-    boolean claims(Vat vat, long bytes) {
+    /** Whether a vat lacks the memory to adopt these copies, with the answers that they have gained. It then pauses. */
+    public boolean putsOff(Vat vat, List<Copy> copies) {
+        if (copies.isEmpty()) {
+            return false;
+        }
+        // A host passes on what it is given, in a turn that cannot wait.
+        long bytes = (Names.isSystemVat(vat.id) ? 2 : 1) * transit.count(copies) * Caps.REFERENCE_BYTES;
+        if (claims(vat.id, bytes)) {
+            return false;
+        }
+        vat.awaitedHeapBytes = bytes;
+        return holdsUp(vat);
+    }
+
+    /** Whether a session's request of this weight may run now. Unlike turns, requests go on coming when their batch is full. */
+    public boolean admitsRequest(long session, long bytes) {
+        return bytes <= freeBytes || (!store.isBatchFull() && claims(session, bytes));
+    }
+
+    public boolean claims(long vat, long bytes) {
         if (bytes <= freeBytes) {
             return true;
         }
         // A batch must follow, to give the memory back.
         store.noteChange();
-        return pressure.claimsHeap(vat.id, (int) Math.min(100, Math.ceilDiv(bytes, nodeBytes / 100)));
+        return pressure.claimsHeap(vat, (int) Math.min(100, Math.ceilDiv(bytes, nodeBytes / 100)));
     }
 
     /** About what the entries of a turn's references take. It fetches none of them. */
-    long entryBytes(Turn turn, long object, Rules.Rights rights) {
-        long references = 2L * turn.outcome().references().length;
-        for (Act act : turn.acts()) {
+    public long entryBytes(List<Act> acts, Outcome outcome, long object, Rules.Rights rights) {
+        long references = 2L * outcome.references().length;
+        for (Act act : acts) {
             long count = HeldTurn.valueOf(act).references().length;
             references += switch (act) {
                 case Act.Send _, Act.Resolve _ -> 2 * count;
@@ -56,6 +86,7 @@ public final class HeapWaits {
                 when save.object() == object && count * Caps.REFERENCE_BYTES > freeBytes ->
                     Rules.notSavedBefore(rights, save.state().references()).length;
                 case Act.Await await -> Math.max(count, await.promises().length);
+                case Act.Answer answer -> 2L * answer.outcome().references().length;
                 default -> count;
             };
         }

@@ -31,16 +31,24 @@ final class HeldTurn {
 
     private final Store store;
     private final Predicate<Turn> approval;
+    private final Runnable whenForgotten;
     private final List<BlobDraft> drafts = new ArrayList<>();
     private final Deque<Unwritten> unwritten = new ArrayDeque<>();
     private long unwrittenBytes;
 
     /** @param approval is asked, just before the turn would take effect, whether it still may */
-    HeldTurn(Store store, Actor actor, boolean isContinuation, Turn ran, Predicate<Turn> approval) {
+    HeldTurn(
+            Store store,
+            Actor actor,
+            boolean isContinuation,
+            Turn ran,
+            Predicate<Turn> approval,
+            Runnable whenForgotten) {
         this.store = store;
         this.actor = actor;
         this.isContinuation = isContinuation;
         this.approval = approval;
+        this.whenForgotten = whenForgotten;
         turn = new Turn(
                 ran.acts().stream().map(this::drafted).toList(),
                 drafted(ran.outcome()),
@@ -102,6 +110,11 @@ final class HeldTurn {
     /** Must be followed by the turn's effects, if it returns true. */
     boolean approve() {
         return approval.test(turn);
+    }
+
+    /** Says that it will never take effect. */
+    void forget() {
+        whenForgotten.run();
     }
 
     /** Its values then go at the end of this batch, unless it has taken effect. */

@@ -61,8 +61,17 @@ public final class HeldTurns {
         return bytes;
     }
 
-    /** Forgets a vat's held turn, if it has one. Unless that has taken effect, its values go. */
+    /** Forgets a vat's held turn, if it has one. */
     public void remove(long vat) {
+        HeldTurn turn = byVat.get(vat);
+        if (turn != null) {
+            release(vat);
+            turn.forget();
+        }
+    }
+
+    /** Holds a vat's turn no longer. Unless that now takes effect, its values go. */
+    void release(long vat) {
         HeldTurn turn = byVat.remove(vat);
         if (turn != null) {
             unwritten.remove(turn);

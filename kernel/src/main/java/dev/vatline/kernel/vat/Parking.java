@@ -145,11 +145,13 @@ public final class Parking {
     }
 
     /**
-     * Returns whether a call must stay where it is for another step: the waiters of its promises go first, or it is not yet
-     * known whether it follows a stalled step.
+     * Returns whether a call must stay where it is for another step: the waiters of its promises go first, it is not yet
+     * known whether it follows a stalled step, or there is no memory for its references.
      */
     public boolean putsOff(Vat vat, Call call) {
-        return turns.tellsFirst(vat, call) || (needsSearch(call) && !prunedCalls.search(vat.id, call.target()));
+        return turns.tellsFirst(vat, call)
+                || (needsSearch(call) && !prunedCalls.search(vat.id, call.target()))
+                || turns.heapWaits.putsOff(vat, call.steps().first().copies());
     }
 
     /** Delivers a call to one of a program's objects, now or later. */
@@ -243,12 +245,13 @@ public final class Parking {
         if (held == null) {
             return false;
         }
-        heldTurns.remove(vat.id);
+        heldTurns.release(vat.id);
         vat.awaitedHeapBytes = 0;
         long object = held.actor.object();
         Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
         ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);
         if ((parked != null && parked.decision == ParkedTurns.Decision.FAIL) || !held.approve()) {
+            held.forget();
             return true;
         }
         if (held.isContinuation) {

@@ -24,8 +24,9 @@ public final class TimeWaits {
     static final class Cover {
         private static final long ALL = Long.MAX_VALUE;
 
-        private final long untilMillis;
         private final long mailEnd;
+        private long untilMillis;
+        private long heapWaitSinceMillis = Long.MAX_VALUE;
         private long noticesEnd = ALL;
 
         private Cover(long untilMillis, long mailEnd) {
@@ -97,6 +98,15 @@ public final class TimeWaits {
     public static void coverNextNotice(Vat vat) {
         if (vat.timeCover != null && vat.timeCover.noticesEnd == vat.notices.tail()) {
             vat.timeCover.noticesEnd++;
+        }
+    }
+
+    /** A cover does not run out while its vat waits for memory. A slow turn could otherwise lose one while it waits for the other, for ever. */
+    static void noteHeapWait(Vat vat, boolean goesOn, long nowMillis) {
+        Cover cover = vat.timeCover;
+        if (cover != null) {
+            cover.untilMillis += Math.max(0, nowMillis - cover.heapWaitSinceMillis);
+            cover.heapWaitSinceMillis = goesOn ? nowMillis : Long.MAX_VALUE;
         }
     }
 

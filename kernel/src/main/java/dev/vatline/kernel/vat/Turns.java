@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ public final class Turns {
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
-        heapWaits = new HeapWaits(store, caps);
+        heapWaits = new HeapWaits(store, caps, protocol.transit);
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 
@@ -283,6 +284,7 @@ public final class Turns {
         private @Nullable List<Long> seenFailures;
         private Set<Long> listedRoots = Set.of();
         private @Nullable Runnable whenSaved;
+        private @Nullable Consumer<Boolean> whenDecided;
         private long pardonedMillis;
         private long stepId = Names.NONE;
         private long lastAwaited = Names.NONE;
@@ -324,6 +326,7 @@ public final class Turns {
                 }
                 return turn;
             }
+            decide(false);
             // A call that breaks a rule has a caller to tell. A step is the rest of work that has already taken effect.
             // A full vat cannot keep a failed call for a retry, so one that has no caller to tell must wait.
             boolean awaitsRoom = isOneWay && breach != null && Errors.isOverQuota(breach, vat.name);
@@ -348,7 +351,7 @@ public final class Turns {
         /** Null too if the turn lacks the memory to be checked. */
         private Outcome.@Nullable Failure breachBy(Turn turn) {
             Outcome.Failure breach = standIns == null ? null : standIns.refusal();
-            if (breach == null && !claims(heapWaits.entryBytes(turn, object(), this))) {
+            if (breach == null && !claims(heapWaits.entryBytes(turn.acts(), turn.outcome(), object(), this))) {
                 return null;
             }
             if (breach == null) {
@@ -370,7 +373,7 @@ public final class Turns {
         /** A host's turn cannot wait. */
         private boolean claims(long bytes) {
             heapBytes = Math.max(heapBytes, bytes);
-            lacksHeap = !Names.isHost(object()) && !heapWaits.claims(vat, heapBytes);
+            lacksHeap = !Names.isHost(object()) && !heapWaits.claims(vat.id, heapBytes);
             return !lacksHeap;
         }
 
@@ -378,7 +381,9 @@ public final class Turns {
         private List<Act> upgrade() {
             View idle = new View(vat, actor, Value.EMPTY, false, null);
             idle.isIdle = true;
-            return programs.run(idle).acts();
+            List<Act> acts = programs.run(idle).acts();
+            idle.decide(false);
+            return acts;
         }
 
         @Override
@@ -411,6 +416,7 @@ public final class Turns {
         boolean waits(Turn turn, boolean isSavedMessage) {
             if (lacksHeap) {
                 vat.awaitedHeapBytes = heapBytes;
+                decide(false);
                 return true;
             }
             boolean mayWait = !Names.isHost(object()) && !turn.isParked();
@@ -422,7 +428,9 @@ public final class Turns {
             message = Value.EMPTY;
             if (!awaitsTime || !timeWaits.isOverfull()) {
                 vat.awaitedHeapBytes = heapBytes;
-                heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
+                heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve, () -> decide(false)));
+            } else {
+                decide(false);
             }
             return true;
         }
@@ -439,6 +447,21 @@ public final class Turns {
             if (whenSaved != null) {
                 whenSaved.run();
             }
+            decide(true);
+        }
+
+        /** Only the first decision counts. */
+        private void decide(boolean tookEffect) {
+            Consumer<Boolean> listener = whenDecided;
+            whenDecided = null;
+            if (listener != null) {
+                listener.accept(tookEffect);
+            }
+        }
+
+        @Override
+        public void whenDecided(Consumer<Boolean> listener) {
+            whenDecided = whenDecided == null ? listener : whenDecided.andThen(listener);
         }
 
         private Value load(Value value) {

@@ -7,7 +7,10 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.wire.session.Principal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,7 @@ public final class Machine {
     private int life;
     private long wakeAtMillis = Long.MAX_VALUE;
     private long lastCommitMillis;
+    private final Map<Long, Deque<byte[]>> untaken = new HashMap<>();
     private long connectionCount;
     private long commits;
     private boolean isCrawling;
@@ -136,9 +140,24 @@ public final class Machine {
     }
 
     void receiveFromClient(long connection, byte[] packet) {
-        if (connections.containsKey(connection)) {
-            use(up -> up.receiveFromClient(connection, packet));
+        Deque<byte[]> packets = untaken.computeIfAbsent(connection, _ -> new ArrayDeque<>());
+        packets.add(packet);
+        if (packets.size() == 1) {
+            offer(connection, packets);
         }
+    }
+
+    private void offer(long connection, Deque<byte[]> packets) {
+        while (connections.containsKey(connection) && !packets.isEmpty()) {
+            boolean[] isTaken = {true};
+            use(up -> isTaken[0] = up.receiveFromClient(connection, packets.element()));
+            if (!isTaken[0]) {
+                rig.clock.after(10, () -> offer(connection, packets));
+                return;
+            }
+            packets.remove();
+        }
+        untaken.remove(connection);
     }
 
     void disconnect(long connection) {

@@ -177,10 +177,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     @Override
     public void holdBack(boolean isHeld) {
         connection.holdBack(isHeld);
-        if (isHeld) {
+        if (isHeld && reassurance == null) {
             reassure();
-        } else if (reassurance != null) {
+        } else if (!isHeld && reassurance != null) {
             reassurance.cancel();
+            reassurance = null;
         }
     }
 

@@ -17,6 +17,7 @@ import dev.vatline.wire.session.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,9 @@ public final class KernelDriver {
 
     /** Clients whose packets wait in their sockets, and whether the last one was large. */
     private final Map<Long, Boolean> heldBack = new LinkedHashMap<>();
+
+    /** For each client whose request waits for memory: its packet, and those that had been read already. */
+    private final Map<Long, List<byte[]>> putOff = new HashMap<>();
 
     private final Runnable step = this::step;
     private final Deque<Runnable> readers = new ArrayDeque<>();
@@ -196,26 +200,49 @@ public final class KernelDriver {
     }
 
     public void receiveFromClient(long connection, byte[] packet) {
-        boolean isBulk = packet.length > SMALL_PACKET_BYTES;
-        clock.admit(() -> takeFromClient(connection, packet, isBulk), !isBulk && hasRoom());
+        clock.admit(() -> takeFromClient(connection, packet), packet.length <= SMALL_PACKET_BYTES && hasRoom());
     }
 
-    private void takeFromClient(long connection, byte[] packet, boolean isBulk) {
+    private void takeFromClient(long connection, byte[] packet) {
         Client sender = clients.get(connection);
         if (sender == null) {
             return;
         }
+        List<byte[]> earlier = putOff.isEmpty() ? null : putOff.get(connection);
+        if (earlier != null) {
+            earlier.add(packet);
+            return;
+        }
+        boolean isBulk = packet.length > SMALL_PACKET_BYTES;
         pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         try {
-            take(packet, _ -> kernel.receiveFromClient(connection, packet));
+            take(packet, _ -> {
+                if (!kernel.receiveFromClient(connection, packet)) {
+                    offerLater(connection, sender, packet);
+                }
+            });
         } catch (MalformedException e) {
             forget(connection);
             sender.refuse(e);
         }
         Client client = (isBulk ? hasRoomForBulk() : hasRoom()) ? null : clients.get(connection);
-        if (client != null && heldBack.put(connection, isBulk) == null) {
+        if (client != null && !putOff.containsKey(connection) && heldBack.put(connection, isBulk) == null) {
             client.holdBack(true);
         }
+    }
+
+    private void offerLater(long connection, Client client, byte[] packet) {
+        List<byte[]> packets = new ArrayList<>(List.of(packet));
+        putOff.put(connection, packets);
+        heldBack.remove(connection);
+        client.holdBack(true);
+        loop.schedule(BACKLOG_POLL_NANOS, () -> {
+            putOff.remove(connection);
+            packets.forEach(each -> takeFromClient(connection, each));
+            if (clients.containsKey(connection) && !putOff.containsKey(connection)) {
+                heldBack.putIfAbsent(connection, false);
+            }
+        });
     }
 
     public void disconnect(long connection) {

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 
-/** The lines of the turn that one thread is running. They wait for its end, which says whether it was undone. */
+/** The lines of the turn that one thread is running. They wait until its kernel says whether it was undone. */
 public final class TurnLog {
     /** The logger of the lines that no program wrote. */
     private static final String SYSTEM = "vatline";
@@ -69,9 +69,12 @@ public final class TurnLog {
         log = destination;
         try {
             Turn turn = programs.run(running);
-            for (int i = 0; i < lines.size(); i++) {
-                destination.add(
-                        turn.outcome() instanceof Outcome.Failure ? lines.get(i).undone() : lines.get(i));
+            if (!lines.isEmpty()) {
+                List<LogLine> written = List.copyOf(lines);
+                boolean hasFailed =
+                        turn.outcome() instanceof Outcome.Failure && turn.acts().isEmpty();
+                running.whenDecided(tookEffect ->
+                        written.forEach(line -> destination.add(tookEffect && !hasFailed ? line : line.undone())));
             }
             return turn;
         } finally {

@@ -9,6 +9,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +134,11 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public boolean isIdle() {
         return kernel.isIdle();
+    }
+
+    @Override
+    public void whenDecided(Consumer<Boolean> listener) {
+        kernel.whenDecided(listener);
     }
 
     @Override
