@@ -88,7 +88,7 @@ class RandomShapesTest {
             assertThat(describe(Values.decode(saved, shape, scope)))
                     .as("%s", maker.getGenericReturnType())
                     .isEqualTo(describe(value));
-            UnknownScan.of(saved, shape, unknown -> fail(unknown.name() + " is unknown"));
+            UnknownScan.of(saved, shape, RemovedComponents.NONE, unknown -> fail(unknown.name() + " is unknown"));
 
             Value sentBack = Values.encode(shuffled(Values.decode(saved, Scalar.ANY, scope)), scope);
             assertThat(unordered(Values.decode(sentBack, shape, scope))).isEqualTo(unordered(value));

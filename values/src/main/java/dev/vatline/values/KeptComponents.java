@@ -67,15 +67,14 @@ public final class KeptComponents implements UnknownComponents {
      * record they go with the old one, which may be discarded.
      */
     public boolean staysInItsRow(Object row, Object next) {
-        if (row.getClass() != next.getClass()
-                || !stillWanted(row.getClass(), of(row)).isEmpty()) {
-            return false;
-        }
-        boolean stays = of(next).isEmpty() && (provenance == null || !provenance.isAnother(row, next));
-        if (!stays) {
-            of(row).forEach(this::follow);
-        }
-        return stays;
+        return row.getClass() == next.getClass()
+                && stillWanted(row.getClass(), of(row)).isEmpty()
+                && of(next).isEmpty()
+                && (provenance == null || !provenance.isAnother(row, next));
+    }
+
+    public RemovedComponents removed() {
+        return removed;
     }
 
     /** Those that were not removed on purpose. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A handle, and the shape of what it leads to. It is a promise itself, and it is what stands behind a proxy. */
 final class NamedPromise<T extends @Nullable Object> implements Promise<T>, InvocationHandler {
+    /** Reading more could take a turn that only passes the promise on past its limits. */
+    private static final int MOST_MIGRATED_BYTES = 256 << 10;
+
     private final NameHandle handle;
     private final Shape value;
 
@@ -93,7 +96,8 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
                         part -> part instanceof RecordShape record
                                 && record.record().form() > 1)
                 && outcome() instanceof Outcome.Data(Value saved)
-                && saved.bytes().length > 0) {
+                && saved.bytes().length > 0
+                && saved.bytes().length <= MOST_MIGRATED_BYTES) {
             try {
                 ValueReader in = ValueReader.open(saved, scope);
                 in.refuseWanted();

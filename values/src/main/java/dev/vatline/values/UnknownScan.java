@@ -3,11 +3,11 @@ package dev.vatline.values;
 import dev.vatline.wire.Value;
 import java.util.function.Consumer;
 
-/** Finds all that a declared type does not know in a saved value, without making any object of it. */
-public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
-    public static void of(Value value, Shape shape, Consumer<Unknown> found) {
+/** Finds all that a declared type does not know in a saved value, and that was not removed on purpose, without making any object of it. */
+public record UnknownScan(ValueReader in, RemovedComponents removed, Consumer<Unknown> found) {
+    public static void of(Value value, Shape shape, RemovedComponents removed, Consumer<Unknown> found) {
         ValueReader.read(value, in -> {
-            new UnknownScan(in, found).item("its value", shape);
+            new UnknownScan(in, removed, found).item("its value", shape);
             return shape;
         });
     }
@@ -74,7 +74,9 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
                     (index = in.nextField(type.labels(), index + 1)) != ValueReader.NO_MORE; ) {
                 if (index >= 0) {
                     item(type.names().get(index), record.components().get(index));
-                } else if (in.token() != ItemKind.NULL && !in.unknownName().equals(Cbor.TYPE_FIELD)) {
+                } else if (in.token() != ItemKind.NULL
+                        && !in.unknownName().equals(Cbor.TYPE_FIELD)
+                        && !removed.has(record.type(), in.unknownName())) {
                     found.accept(in.unknown(in.unknownName()));
                 }
             }

@@ -337,7 +337,11 @@ public final class RowTable<K, V> implements Table<K, V> {
                         ? null
                         : scope.delivery().row(whole);
                 if (old != null) {
-                    UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
+                    UnknownScan.of(
+                            old,
+                            slot().values(),
+                            scope.kept().removed(),
+                            losses.overwrittenIn("a row of table " + slot().name()));
                 }
             }
         }
@@ -353,7 +357,11 @@ public final class RowTable<K, V> implements Table<K, V> {
             Value row = row(whole);
             if (old != null && row != null) {
                 Losses losses = new Losses();
-                UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
+                UnknownScan.of(
+                        old,
+                        slot().values(),
+                        scope.kept().removed(),
+                        losses.overwrittenIn("a row of table " + slot().name()));
                 scanSaved(row, losses);
                 losses.requireNone(scope);
             }
@@ -365,7 +373,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     }
 
     private void scanSaved(Value row, Losses losses) {
-        UnknownScan.of(row, slot().values(), losses::saved);
+        UnknownScan.of(row, slot().values(), scope.kept().removed(), losses::saved);
     }
 
     /** A row that is read and then put again keeps the components that this version does not know, as an object keeps its fields. */

@@ -8,7 +8,6 @@ import dev.vatline.values.Migrator;
 import dev.vatline.values.Parts;
 import dev.vatline.values.RecordShape;
 import dev.vatline.values.Shape;
-import dev.vatline.values.Unknown;
 import dev.vatline.values.UnknownComponents;
 import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
@@ -19,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +77,8 @@ final class SavedFields {
     }
 
     /** Finds the unknown components in some of the fields that the class declares. */
-    static void scan(ValueReader in, ObjectType type, Predicate<String> fields, Consumer<Unknown> found) {
+    static void scan(ObjectType type, Predicate<String> fields, UnknownScan scan) {
+        ValueReader in = scan.in();
         Migrator migration = migration(in, type);
         List<String> taken = migration == null
                 ? List.of()
@@ -89,7 +88,7 @@ final class SavedFields {
             if (slot == null || taken.contains(name) || !fields.test(name)) {
                 in.skip();
             } else {
-                new UnknownScan(in, found).item(name, slot.shape());
+                scan.item(name, slot.shape());
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.vatline.values.Scope;
 import dev.vatline.values.Shape;
 import dev.vatline.values.SharedValues;
 import dev.vatline.values.Unknown;
+import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.ValueWriter;
@@ -120,8 +121,8 @@ public final class SavedState {
         Value before = scope.isSaved(object.instance()) ? scope.delivery().state() : null;
         if (before != null) {
             Losses losses = new Losses();
-            scan(before, object.type(), field::equals, losses.overwrittenIn(place(object.type(), field)));
-            scan(state, object.type(), field::equals, losses::saved);
+            scan(before, object.type(), field::equals, scope, losses.overwrittenIn(place(object.type(), field)));
+            scan(state, object.type(), field::equals, scope, losses::saved);
             losses.requireNone(scope);
         }
     }
@@ -200,16 +201,18 @@ public final class SavedState {
     }
 
     /** Finds the unknown components in an object's fields. */
-    static void scan(Value state, ObjectType type, Consumer<Unknown> found) {
-        scan(state, type, _ -> true, found);
+    static void scan(Value state, ObjectType type, TurnScope scope, Consumer<Unknown> found) {
+        scan(state, type, _ -> true, scope, found);
     }
 
-    private static void scan(Value state, ObjectType type, Predicate<String> fields, Consumer<Unknown> found) {
+    private static void scan(
+            Value state, ObjectType type, Predicate<String> fields, TurnScope scope, Consumer<Unknown> found) {
         ValueReader.read(state, null, in -> {
             in.startList();
             while (in.nextItem()) {
                 if (in.isFields()) {
-                    SavedFields.scan(in, type, fields, found);
+                    SavedFields.scan(
+                            type, fields, new UnknownScan(in, scope.kept().removed(), found));
                     break;
                 }
                 in.skip();

@@ -484,6 +484,7 @@ public final class TurnScope implements Scope {
             SavedState.scan(
                     before,
                     object.type(),
+                    this,
                     losses.overwrittenIn("a field of " + object.type().savedName()));
         }
         if (losses.isEmpty()) {
@@ -492,8 +493,8 @@ public final class TurnScope implements Scope {
         changedTables.forEach(table -> table.scanSaved(losses));
         objects()
                 .filter(saved -> states.containsKey(saved.name()))
-                .forEach(saved ->
-                        SavedState.scan(Objects.requireNonNull(states.get(saved.name())), saved.type(), losses::saved));
+                .forEach(saved -> SavedState.scan(
+                        Objects.requireNonNull(states.get(saved.name())), saved.type(), this, losses::saved));
         losses.requireNone(this);
     }
 

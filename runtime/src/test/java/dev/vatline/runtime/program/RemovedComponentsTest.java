@@ -209,6 +209,20 @@ class RemovedComponentsTest {
         assertThat(kernel.ask(books, "find")).hasToString("{id=ann}");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"t.remove(1L);", "t.put(1L, new Bill(\"bo\"));", "held = new Bill(\"bo\");", "queue.poll();"})
+    void itsRecordCanBeDiscarded(String statement) {
+        String fields = "Table<Long, Bill> t = table(); Bill held; Deque<Bill> queue = new ArrayDeque<>();";
+        upgradeTo(BOOKS.formatted(
+                CARD, fields, "t.put(1L, %1$s); held = %1$s; queue.add(%1$s);".formatted(BILL), "null"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        upgradeTo(BOOKS.formatted("", fields, statement, "null"));
+
+        assertThat(kernel.call(books, "go").isParked()).isFalse();
+    }
+
     @Test
     void itHoldsUpNoMigration() {
         upgradeTo(BOOKS.formatted(CARD, "Bill held;", "held = " + BILL + ";", "held"));

@@ -12,6 +12,8 @@ import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.PlainRecord;
 import dev.vatline.values.RecordType;
+import dev.vatline.wire.Outcome;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -210,6 +212,18 @@ class UntypedRecordsTest {
         switchAt(100, CENTS);
 
         assertThat(bench.ask(object, "pass", oldQuote())).isEqualTo(Map.of("amount", 500L));
+    }
+
+    @Test
+    void aVeryLargeOneIsReturnedUnread() {
+        switchAt(
+                100,
+                CENTS.replace("Promise<Money> pass(Promise<Money>", "Promise<List<Money>> pass(Promise<List<Money>>"));
+        long promise = bench.fresh(Names.Kind.PROMISE);
+        bench.settle(promise, Outcomes.of(Collections.nCopies(90_000, euros(5)), bench.scope()));
+
+        assertThat(bench.call(object, "pass", bench.reference(promise)).outcome())
+                .isEqualTo(new Outcome.Reference(promise));
     }
 
     @Test
