@@ -5,12 +5,17 @@ import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +25,9 @@ final class Binder {
 
     /** About what an act with no value takes in a packet. */
     static final int SMALL_ACT_BYTES = 16;
+
+    /** Of the requests that are kept for {@link #finishKey}. Without that, another request with the key gets {@code UNKNOWN}. */
+    private static final int MOST_UNFINISHED_BYTES = 4 << 20;
 
     private final Holdings holdings;
     private final ExportedObjects exports;
@@ -33,6 +41,9 @@ final class Binder {
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
 
+    /** The requests whose keys the session has been asked about, by the question's number. */
+    private final Map<Long, Draft> keysAsked = new HashMap<>();
+
     /** A request whose values are larger is refused here. Sent, it would end the session. */
     long mostValueBytes = Long.MAX_VALUE;
 
@@ -44,6 +55,7 @@ final class Binder {
     /** What the present node has said that it reads. */
     int nodesPacketBytes = Limits.PACKET_BYTES;
 
+    private long unfinishedBytes;
     private int unansweredProbes;
     private boolean hasAskedForNames;
 
@@ -87,6 +99,39 @@ final class Binder {
         }
         missing.clear();
         return bound;
+    }
+
+    void askAboutKey(Draft request) {
+        String key = Objects.requireNonNull(request.once).key();
+        keysAsked.put(outbox.next(), request);
+        outbox.add(List.of(), FromClient.Once.asking(key), null, SMALL_ACT_BYTES + key.length(), _ -> {});
+    }
+
+    /** Returns whether a request was waiting for it. */
+    boolean heard(Event.KeyFound answer) {
+        Draft request = keysAsked.remove(answer.request());
+        if (request != null) {
+            request.keyUse = answer.use();
+        }
+        return request != null;
+    }
+
+    void finishKey(Draft request) {
+        unfinishedBytes -= request.sizeBytes();
+        String key = Objects.requireNonNull(request.once).key();
+        var once = FromClient.Once.finishing(key, Fingerprinter.of(request, identities, version));
+        outbox.add(List.of(), once, null, SMALL_ACT_BYTES + key.length(), _ -> {});
+    }
+
+    private void finishKeyLaterIfEarly(Draft request) {
+        var settled = request.awaitable().stream()
+                .filter(Held::isUnsettled)
+                .map(Held::whenSettled)
+                .toArray(CompletableFuture<?>[]::new);
+        if (settled.length > 0 && unfinishedBytes < MOST_UNFINISHED_BYTES) {
+            unfinishedBytes += request.sizeBytes();
+            var _ = CompletableFuture.allOf(settled).thenRun(() -> intake.submit(new Work.FinishKey(request)));
+        }
     }
 
     /** A stage cannot decide again, so its promise gets the failure. */
@@ -210,6 +255,9 @@ final class Binder {
         Draft.Once once = draft.once;
         if (once != null) {
             once.result().isKeyed = true;
+        }
+        if (draft.keyUse == KeyUse.NONE) {
+            finishKeyLaterIfEarly(draft);
         }
         outbox.add(
                 acts,

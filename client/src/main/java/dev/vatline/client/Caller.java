@@ -24,10 +24,6 @@ final class Caller {
     @Nullable
     UUID call;
 
-    /** The call that it is working for: that one, or the one whose method made the future that it is completing. */
-    @Nullable
-    UUID cause;
-
     /** Whether it is the loop, which cannot wait for room to send. */
     boolean isLoop;
 

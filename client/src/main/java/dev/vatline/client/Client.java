@@ -204,7 +204,8 @@ public final class Client implements Directory, AutoCloseable {
      * unpublished objects and undecided promises.
      *
      * <p>It returns at once, but the request is sent only when the promises from outside the block have settled. Later calls
-     * that use or pass its targets or its result wait behind it, so those promises must not depend on them.
+     * that use or pass its targets or its result wait behind it, so those promises must not depend on them. A key's first
+     * request is sent sooner if the client answers a call, or after a minute.
      */
     public <R extends Remote> R once(String key, Supplier<R> block) {
         ClientOptions.checkKey("an idempotency key", key);

@@ -74,21 +74,9 @@ final class ClientScope implements Scope {
         UUID outer = caller.call;
         caller.call = call;
         try {
-            runFor(call, method);
+            method.run();
         } finally {
             caller.call = outer;
-        }
-    }
-
-    /** Runs a task whose requests count as sent for a call, or for none. */
-    void runFor(@Nullable UUID cause, Runnable task) {
-        Caller caller = caller();
-        UUID outer = caller.cause;
-        caller.cause = cause;
-        try {
-            task.run();
-        } finally {
-            caller.cause = outer;
         }
     }
 

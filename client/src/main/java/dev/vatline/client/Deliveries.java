@@ -60,20 +60,20 @@ final class Deliveries {
         }
         try {
             var id = new UUID(call.event.id().prefix(), call.event.id().name());
-            scope.runMethod(id, () -> dispatch(call, id));
+            scope.runMethod(id, () -> dispatch(call));
         } finally {
             returned.complete(null);
             Reference.reachabilityFence(call.arguments);
         }
     }
 
-    private void dispatch(Call call, UUID id) {
+    private void dispatch(Call call) {
         Caller caller = scope.caller();
         ExportedObject.Target target = call.export == null ? null : call.export.target;
         if (target != null && target.object() instanceof Relay.Guest guest) {
             guest.called(call.event.call(), call.event.message(), outcome -> {
                 dependents.answered(call.event.call());
-                answer(caller, call.event.call(), outcome, id);
+                answer(caller, call.event.call(), outcome);
                 call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
             });
             return;
@@ -81,13 +81,12 @@ final class Deliveries {
         Outcome outcome = target == null
                 ? ClientFailures.EXPORTER_ENDED
                 : target.type().dispatch(target.object(), call.event.message(), scope);
-        answer(caller, call.event.call(), outcome, id);
+        answer(caller, call.event.call(), outcome);
     }
 
-    private void answer(Caller caller, long call, Outcome outcome, UUID id) {
+    private void answer(Caller caller, long call, Outcome outcome) {
         List<Held> mentions = caller.takeMentions(outcome.references());
         Draft answer = new Draft(caller).add(new Draft.Answer(call, outcome, mentions));
-        answer.answers = id;
         CompletableFuture<Void> decided = outcome instanceof Outcome.Reference ? mentions.getFirst().decided : null;
         if (decided == null) {
             scope.submit(answer);

@@ -4,11 +4,11 @@ import dev.vatline.values.Orders;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A request before it has a number and the kernel's names. It keeps the handles that it mentions reachable. */
@@ -56,9 +56,6 @@ final class Draft implements Work {
     /** A heartbeat does, or a worker that is slowed with its client would be taken for dead. A report follows what its method sent. */
     final boolean overtakes;
 
-    /** The call that its thread was working for. */
-    final @Nullable UUID cause;
-
     /** Of its values, if any has one. */
     @Nullable
     Orders orders;
@@ -75,9 +72,9 @@ final class Draft implements Work {
     @Nullable
     Once once;
 
-    /** The call that its one step answers. */
+    /** What is known of its key, if the session has been asked. The loop owns this. */
     @Nullable
-    UUID answers;
+    KeyUse keyUse;
 
     /** What must wait until its block of calls has been sent or given up. */
     List<Runnable> afterBlock = List.of();
@@ -85,7 +82,6 @@ final class Draft implements Work {
     Draft(Caller caller) {
         this.caller = caller;
         this.trace = caller.trace;
-        this.cause = caller.cause;
         this.overtakes = caller.isHeartbeat;
     }
 
@@ -117,11 +113,39 @@ final class Draft implements Work {
         return false;
     }
 
+    /** Whether it tells the caller of one of the program's methods the outcome. */
+    boolean isAnswer() {
+        for (Step step : steps) {
+            if (step instanceof Answer
+                    || (step instanceof Resolve resolve && resolve.resolver.own != null && resolve.resolver.own.isAnswer())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it is known that its calls will be skipped. */
+    boolean isRepeat() {
+        return keyUse != null && keyUse != KeyUse.NONE;
+    }
+
+    /** A repeat runs nothing, so a call on its target need wait only if it could overtake the first request. */
+    boolean letsPass(Held target) {
+        if (!target.isUnsettled()) {
+            return keyUse == KeyUse.SENT || keyUse == KeyUse.ANSWERED;
+        }
+        return keyUse == KeyUse.ANSWERED
+                && once != null
+                && steps.getLast() instanceof Call last
+                && last.result == once.result
+                && last.target == target;
+    }
+
     /**
-     * The unsettled promises from outside a keyed block. The program's own count only as targets, since it may decide
-     * them after the result, and not if the block itself uses or passes their resolver.
+     * What a keyed block takes from outside, and waits for if it is an unsettled promise. The program's own count only as targets,
+     * since it may decide them after the result, and not if the block itself uses or passes their resolver.
      */
-    List<Held> awaitedPromises() {
+    List<Held> awaitable() {
         if (once == null) {
             return List.of();
         }
@@ -143,7 +167,7 @@ final class Draft implements Work {
         }
         Lookup.usedBy(this).flatMap(Lookup::awaited).forEach(used::add);
         Held result = once.result;
-        used.removeIf(held -> !held.isUnsettled() || held == result || inBlock.contains(held.resolverName));
+        used.removeIf(held -> held == result || inBlock.contains(held.resolverName));
         return used;
     }
 

@@ -10,15 +10,21 @@ import dev.vatline.values.ValueHash.Way;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
+import dev.vatline.wire.session.OpenSum;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Takes the fingerprint of a block of calls, once its promises have settled and its handles have the kernel's names. */
+/** Takes the fingerprint of a block of calls, once its handles have the kernel's names. */
 final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
+    private static final OpenSum MATCHES_NONE = new OpenSum(0, List.of(), List.of());
 
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities<Long> identities;
@@ -27,6 +33,14 @@ final class Fingerprinter {
     /** If not, all objects count alike. */
     private final boolean tellsObjects;
 
+    /** Null unless it takes the whole sum. Then these promises count as their outcomes, even if they are the program's own. */
+    private final @Nullable Set<Held> awaited;
+
+    /** The sum of the places of each of those that has not settled. */
+    private final Map<Held, Long> openPlaces = new LinkedHashMap<>();
+
+    private final List<OpenSum.Group> openGroups = new ArrayList<>();
+    private boolean hasSetOrMap;
     private boolean hasGivenObjects;
     private boolean hasAlikeItems;
     private long sum;
@@ -35,7 +49,8 @@ final class Fingerprinter {
     private boolean isExact = true;
 
     private Fingerprinter(
-            Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
+            Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects, @Nullable Set<Held> awaited) {
+        this.awaited = awaited;
         this.way = way;
         this.tellsObjects = tellsObjects;
         this.identities = identities;
@@ -44,31 +59,56 @@ final class Fingerprinter {
 
     /** @param version the one that the client's connection speaks */
     static Fingerprint of(Draft draft, LastingIdentities<Long> identities, int version) {
+        OpenSum whole = version < Versions.SECOND ? null : wholeOf(draft, identities);
+        if (whole != null && whole.promises().findAny().isPresent()) {
+            boolean fits = whole.promises().count() <= OpenSum.MOST_TERMS && whole.depth() <= OpenSum.MOST_DEPTH;
+            return Fingerprint.of(fits ? whole : MATCHES_NONE);
+        }
         Fingerprinter usual = walk(draft, identities, Way.USUAL, true);
         Fingerprint print = usual.hasOwn
                 ? new Fingerprint(usual.sum, usual.own, usual.isExact)
                 : Fingerprint.ofValues(usual.sum, usual.own, usual.isExact);
-        if (version < Versions.SECOND) {
+        if (whole == null) {
             return print;
         }
         return print.with(new Fingerprint.Details(
                 walk(draft, identities, Way.strict(null), false).sum,
                 usual.hasGivenObjects,
                 draft.orders == null ? 0 : walk(draft, identities, Way.strict(draft.orders), true).sum,
-                usual.hasAlikeItems ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0));
+                usual.hasAlikeItems ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0,
+                usual.hasSetOrMap ? walk(draft, identities, Way.AS_WRITTEN, true).sum : 0,
+                whole.known()));
+    }
+
+    private static OpenSum wholeOf(Draft draft, LastingIdentities<Long> identities) {
+        return new Fingerprinter(new HashMap<>(), identities, Way.strict(draft.orders), true, Set.copyOf(draft.awaitable()))
+                .walk(draft)
+                .openSum();
+    }
+
+    private OpenSum openSum() {
+        List<OpenSum.Term> terms = new ArrayList<>();
+        openPlaces.forEach((promise, place) -> {
+            Lookup lookup = promise.lookup;
+            terms.add(new OpenSum.Term(place, promise.claim.kernelName, lookup == null ? 0 : lookup.identityOfLane()));
+        });
+        return new OpenSum(sum + own, terms, openGroups);
     }
 
     private static Fingerprinter walk(Draft draft, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
-        var print = new Fingerprinter(new HashMap<>(), identities, way, tellsObjects);
+        return new Fingerprinter(new HashMap<>(), identities, way, tellsObjects, null).walk(draft);
+    }
+
+    private Fingerprinter walk(Draft draft) {
         int index = 0;
         for (Draft.Step step : draft.steps) {
             // Only timing decides whether a stage completes inside the block.
             if (!(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage)) {
-                print.add(index++, step);
+                add(index++, step);
             }
         }
-        print.add(mix(-1, 0), Objects.requireNonNull(draft.once).result());
-        return print;
+        add(mix(-1, 0), Objects.requireNonNull(draft.once).result());
+        return this;
     }
 
     private void add(int index, Draft.Step step) {
@@ -99,6 +139,7 @@ final class Fingerprinter {
     private void add(long place, ValueHash hash, List<Held> references) {
         sum += Fingerprint.term(place, hash.hash());
         own += Fingerprint.term(place, hash.shape());
+        hasSetOrMap |= hash.hasSetOrMap();
         hash.places().forEach(inner -> add(mix(place, inner.path()), inner, references));
     }
 
@@ -107,8 +148,17 @@ final class Fingerprinter {
             add(place, references.get(found.reference()));
             return;
         }
-        var item = new Fingerprinter(stepsByResult, identities, way, tellsObjects);
+        var item = new Fingerprinter(stepsByResult, identities, way, tellsObjects, awaited);
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
+        if (awaited != null) {
+            OpenSum group = item.openSum();
+            if (group.promises().findAny().isPresent()) {
+                openGroups.add(new OpenSum.Group(place, group));
+            } else {
+                sum += Fingerprint.term(place, group.known());
+            }
+            return;
+        }
         sum += Fingerprint.term(place, item.sum);
         isExact &= item.isExact;
         hasOwn |= item.hasOwn;
@@ -139,11 +189,14 @@ final class Fingerprinter {
         Integer step = stepsByResult.get(held);
         Outcome outcome = held.outcome();
         Lookup lookup = held.lookup;
+        boolean isAwaited = awaited != null && Names.isPromise(held.name()) && awaited.contains(held);
         if (step != null) {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
             sum += Fingerprint.term(place, HOST);
-        } else if (held.export == null ? held.own != null : held.export.lastingName == Names.NONE) {
+        } else if (isAwaited && outcome == null) {
+            openPlaces.merge(held, place, Long::sum);
+        } else if (held.export == null ? held.own != null && !isAwaited : held.export.lastingName == Names.NONE) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
             hasOwn = true;
@@ -165,7 +218,8 @@ final class Fingerprinter {
             add(place, held.inside.getFirst());
         } else {
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));
-            if (outcome instanceof Outcome.Data(Value value)) {
+            // The session, which may have to finish the whole sum, cannot read a shape.
+            if (outcome instanceof Outcome.Data(Value value) && awaited == null) {
                 own += Fingerprint.term(place, new ValueHash(value, false).shape());
             }
             hasGivenObjects |= held.inside.stream().anyMatch(Fingerprinter::isGiven);

@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,9 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Ann's {@code once} calls {@code account.pay(bob)}, and {@code bob} is unresolved. Her next call on the account waits, and so
  * does one that passes the account. A call on {@code bob} goes at once, since passing a reference orders nothing after it.
+ *
+ * <p>An answer follows all the requests before it, whoever sent them. Their promises may need that answer, so it does not wait for
+ * those: the session is asked about the keys, and each first request is sent early. A repeat stays, since a crash loses nothing of it.
  */
 final class Holdback {
     /** Something that work can be in line for. */
@@ -42,32 +44,50 @@ final class Holdback {
     /** The requests with one key, of which the first must be the one that runs. */
     private record Attempts(String key) implements Topic {}
 
-    /** The keyed requests that were sent for a call on one of the program's objects. */
-    private record SentFor(UUID call) implements Topic {}
-
     private enum All implements Topic {
         LOOKUPS,
-        REQUESTS
+        REQUESTS,
+
+        /** The requests that a crash would lose. */
+        UNSAVED_SENDS,
+
+        /** Has only the latest {@link Work.AfterSends}. */
+        ANSWERS
     }
 
     /** A piece of work that is held. */
     static final class Waiting {
         private final Work work;
+        private final List<Held> promises;
         private final List<Topic> topics = new ArrayList<>();
         private final List<Waiting> followers = new ArrayList<>();
 
         /** How many promises and pieces of work it waits for. */
         private int missing;
 
-        /** Whether it tells a caller the outcome, and has had to wait for that call's requests. */
-        private boolean isAnswer;
-
-        Waiting(Work work) {
+        Waiting(Work work, List<Held> promises) {
             this.work = work;
+            this.promises = promises;
         }
     }
 
-    private static final Pattern CALL_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    /** Tells when one piece of work has been the oldest of its kind for a minute. */
+    private static final class Patience {
+        private @Nullable Work oldest;
+        private long dueMillis;
+
+        @SuppressWarnings("ReferenceEquality") // Two pieces of work can be equal.
+        boolean isOver(@Nullable Waiting first, long nowMillis) {
+            Work work = first == null ? null : first.work;
+            boolean isSame = work == oldest;
+            if (isSame && nowMillis < dueMillis) {
+                return false;
+            }
+            oldest = work;
+            dueMillis = nowMillis + LONG_WAIT_MILLIS;
+            return isSame && work != null;
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Holdback.class);
     private static final long LONG_WAIT_MILLIS = 60_000;
@@ -85,8 +105,18 @@ final class Holdback {
     /** Those of them that the program made. */
     private final Map<Long, Held> awaitedByResolver = new HashMap<>();
 
-    private @Nullable Waiting oldest;
-    private long warningDueMillis;
+    /** The requests that wait for promises, and whose keys the session has not been asked about. */
+    private final Set<Draft> unasked = new LinkedHashSet<>();
+
+    /** Each {@link Work.AfterSends} that is held. */
+    private final SequencedSet<Waiting> answers = new LinkedHashSet<>();
+
+    private final Patience ofRequests = new Patience();
+    private final Patience ofAnswers = new Patience();
+    private boolean mustRearrange;
+
+    /** Before version 5 a session cannot finish a fingerprint, so an answer passes what is held. */
+    boolean maySendEarly;
 
     /** @param next gets the work that may go on, in its order */
     Holdback(Held host, WorkQueue intake, Consumer<Work> next) {
@@ -101,15 +131,61 @@ final class Holdback {
     }
 
     void offer(Work work) {
+        List<Held> promises = List.of();
         if (work instanceof Draft draft) {
             OwnPromise.noteDecisions(draft);
+            if (!all.isEmpty() && draft.isAnswer()) {
+                offer(new Work.AfterSends(() -> {}));
+            }
+            promises = unsettled(draft.awaitable());
+            if (draft.once != null && ends.containsKey(new Attempts(draft.once.key()))) {
+                draft.keyUse = KeyUse.OPEN;
+            } else if (!promises.isEmpty()) {
+                unasked.add(draft);
+            }
+        } else if (work instanceof Work.AfterSends) {
+            askAboutKeys();
         }
-        List<Held> promises = work instanceof Draft draft ? draft.awaitedPromises() : List.of();
-        if (all.isEmpty() && promises.isEmpty()) {
-            next.accept(work);
+        arrange(work, promises);
+    }
+
+    private static List<Held> unsettled(List<Held> handles) {
+        return handles.isEmpty() ? handles : handles.stream().filter(Held::isUnsettled).toList();
+    }
+
+    private void askAboutKeys() {
+        if (maySendEarly) {
+            unasked.forEach(request -> next.accept(new Work.AskKey(request)));
+            unasked.clear();
+        }
+    }
+
+    /** A request has got its {@link Draft#keyUse}. */
+    void keyFound() {
+        mustRearrange = true;
+    }
+
+    /** Lines all the work up again, in its order, by what is now known of its keys. */
+    void rearrangeIfDue() {
+        if (!mustRearrange) {
             return;
         }
-        var waiting = new Waiting(work);
+        mustRearrange = false;
+        for (Waiting waiting : takeAll()) {
+            switch (waiting.work) {
+                case Draft draft when draft.keyUse == KeyUse.NONE || draft.refusal != null -> arrange(draft, List.of());
+                case Work.Release(Held released) when released.heldRelease != waiting -> {}
+                default -> arrange(waiting.work, unsettled(waiting.promises));
+            }
+        }
+    }
+
+    private void arrange(Work work, List<Held> promises) {
+        if (all.isEmpty() && promises.isEmpty()) {
+            passOn(work);
+            return;
+        }
+        var waiting = new Waiting(work, promises);
         all.add(waiting);
         waiting.missing = 1 + promises.size();
         for (Held promise : promises) {
@@ -125,14 +201,12 @@ final class Holdback {
                 if (draft.once != null) {
                     queue(waiting, new Attempts(draft.once.key()));
                 }
-                draft.steps.forEach(step -> place(waiting, step));
-                if (draft.answers != null) {
-                    followRequests(waiting, draft.answers, Set.of());
-                    // If it is a promise, its decision need not follow these too.
-                    ends.remove(new SentFor(draft.answers));
+                draft.steps.forEach(step -> place(waiting, draft, step));
+                if (draft.isAnswer()) {
+                    follow(waiting, All.ANSWERS);
                 }
-                if (draft.once != null) {
-                    joinCauses(waiting, draft.cause, draft.once.key());
+                if (!draft.isRepeat() && !(draft.steps.getFirst() instanceof Draft.Answer)) {
+                    join(waiting, All.UNSAVED_SENDS);
                 }
             }
             case Work.Release(Held released) -> {
@@ -140,8 +214,12 @@ final class Holdback {
                 reach(List.of(released)).forEach(held -> queue(waiting, new Uses(held.name())));
             }
             case Work.Barrier _ -> queue(waiting, All.REQUESTS);
-            case Work.Report report -> followRequests(waiting, report.call(), Set.of());
-            case Work.Drop _, Work.Seen _ -> {}
+            case Work.AfterSends _ when maySendEarly -> {
+                queue(waiting, All.UNSAVED_SENDS);
+                queue(waiting, All.ANSWERS);
+                answers.add(waiting);
+            }
+            case Work.Drop _, Work.Seen _, Work.AfterSends _, Work.AskKey _, Work.FinishKey _ -> {}
         }
         if (waiting.missing > 1 && work instanceof Draft draft) {
             intake.held(draft);
@@ -150,7 +228,7 @@ final class Holdback {
         countDown(List.of(waiting));
     }
 
-    /** Refuses the requests that wait for a promise of the program's, if its decision waits behind them. */
+    /** Refuses the requests that wait for a promise of the program's, if its decision waits behind them and they cannot be sent early. */
     private void breakRings(Waiting decision, Draft draft) {
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Resolve resolve && resolve.resolver().own != null) {
@@ -164,38 +242,58 @@ final class Holdback {
     }
 
     private void refuseThoseAhead(Waiting decision, List<Waiting> waiters) {
-        Set<Waiting> ahead = new HashSet<>(List.of(decision));
+        Set<Waiting> ring = ahead(decision);
+        ring.retainAll(new HashSet<>(waiters));
+        if (maySendEarly && ring.removeIf(waiting -> !((Draft) waiting.work).isRepeat())) {
+            askAboutKeys();
+        }
+        List<Waiting> refused = waiters.stream().filter(ring::contains).toList();
+        waiters.removeIf(ring::contains);
+        refused.forEach(waiting -> ((Draft) waiting.work).refusal = ClientFailures.WAITS_FOR_ITSELF);
+        countDown(refused);
+    }
+
+    /** A piece of work, and all that it waits behind. */
+    private Set<Waiting> ahead(Waiting last) {
+        Set<Waiting> ahead = new HashSet<>(List.of(last));
         for (Waiting earlier : all.reversed()) {
             if (earlier.followers.stream().anyMatch(ahead::contains)) {
                 ahead.add(earlier);
             }
         }
-        List<Waiting> ring = waiters.stream().filter(ahead::contains).toList();
-        waiters.removeIf(ahead::contains);
-        ring.forEach(waiting -> ((Draft) waiting.work).refusal = ClientFailures.WAITS_FOR_ITSELF);
-        countDown(ring);
+        return ahead;
     }
 
-    /** The client cannot tell a slow promise from one that only a later call would decide, so it can only say that it waits. */
-    void warnOfLongWait(long nowMillis) {
-        Waiting first = all.isEmpty() ? null : all.getFirst();
-        if (first == oldest && nowMillis < warningDueMillis) {
-            return;
+    /**
+     * The client cannot tell a slow promise from one that only held work would decide. So after a minute first requests are sent
+     * early, and the repeats that hold up an answer are refused. Returns whether there may be work to pass on.
+     */
+    boolean endLongWaits(long nowMillis) {
+        boolean hasRequestWaited = ofRequests.isOver(all.isEmpty() ? null : all.getFirst(), nowMillis);
+        if (hasRequestWaited) {
+            warn(all.getFirst());
+            askAboutKeys();
         }
-        if (first != null && first == oldest && first.work instanceof Draft draft && draft.once != null) {
+        if (ofAnswers.isOver(answers.isEmpty() ? null : answers.getFirst(), nowMillis)) {
+            for (Waiting waiting : ahead(answers.getFirst())) {
+                if (waiting.work instanceof Draft draft && draft.isRepeat() && !unsettled(waiting.promises).isEmpty()) {
+                    draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
+                    mustRearrange = true;
+                }
+            }
+        }
+        return hasRequestWaited || mustRearrange;
+    }
+
+    private void warn(Waiting first) {
+        if (first.work instanceof Draft draft && draft.once != null && (draft.isRepeat() || !maySendEarly)) {
             LOG.warn(
-                    "The request with the key {} has waited for over a minute for {}, and is not saved. {} sends and waits"
+                    "The request with the key {} has waited for over a minute for {}, and is not sent. {} sends and waits"
                             + " are held back. If such a promise depends on one of them, they wait for ever.",
                     Values.quote(draft.once.key()),
-                    draft.awaitedPromises().stream()
-                            .map(Held::show)
-                            .distinct()
-                            .limit(5)
-                            .toList(),
+                    unsettled(first.promises).stream().map(Held::show).distinct().limit(5).toList(),
                     all.size());
         }
-        oldest = first;
-        warningDueMillis = nowMillis + LONG_WAIT_MILLIS;
     }
 
     boolean isEmpty() {
@@ -204,59 +302,34 @@ final class Holdback {
 
     /** Passes on all that is held, when the session ends. */
     void giveUp() {
-        all.forEach(waiting -> next.accept(waiting.work));
+        takeAll().forEach(waiting -> next.accept(waiting.work));
+        unasked.clear();
+    }
+
+    private List<Waiting> takeAll() {
+        List<Waiting> taken = List.copyOf(all);
         all.clear();
+        answers.clear();
         ends.clear();
         awaited.clear();
         awaitedByResolver.clear();
+        return taken;
     }
 
-    /** A key that has a call's id in it shows the cause, on whichever thread it is sent. */
-    private void joinCauses(Waiting waiting, @Nullable UUID cause, String key) {
-        if (cause != null) {
-            join(waiting, new SentFor(cause));
-        }
-        CALL_ID.matcher(key).results().forEach(id -> join(waiting, new SentFor(UUID.fromString(id.group()))));
-    }
-
-    private void followRequests(Waiting answer, UUID call, Set<Waiting> except) {
-        for (Waiting request : ends.getOrDefault(new SentFor(call), Set.of())) {
-            if (!except.contains(request)) {
-                answer.isAnswer = true;
-                follow(answer, request);
-            }
-        }
-    }
-
-    /** The decision of a promise that a method has returned tells the caller the outcome. */
-    private void followLateRequests(Waiting decision, Held resolver) {
-        List<UUID> calls = resolver.own == null ? List.of() : resolver.own.answeredCalls();
-        if (!calls.isEmpty()) {
-            Set<Waiting> dependents = waitingForDecision(resolver);
-            calls.forEach(call -> followRequests(decision, call, dependents));
-        }
-    }
-
-    private Set<Waiting> waitingForDecision(Held resolver) {
-        Held promise = awaitedByResolver.get(resolver.name());
-        Set<Waiting> found = new HashSet<>();
-        var remaining = new ArrayDeque<>(awaited.getOrDefault(promise, List.of()));
-        for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
-            if (found.add(waiting)) {
-                remaining.addAll(waiting.followers);
-            }
-        }
-        return found;
-    }
-
-    private void place(Waiting waiting, Draft.Step step) {
-        for (Held held : reach(step.mentions())) {
+    private void mention(Waiting waiting, List<Held> references) {
+        for (Held held : reach(references)) {
             follow(waiting, new Sends(held.name()));
             use(waiting, held);
         }
+    }
+
+    private void place(Waiting waiting, Draft draft, Draft.Step step) {
+        mention(waiting, step.mentions());
         switch (step) {
             case Draft.Call call -> {
-                if (call.target() == host) {
+                if (draft.letsPass(call.target())) {
+                    mention(waiting, List.of(call.target()));
+                } else if (call.target() == host) {
                     askDirectory(waiting, call);
                 } else {
                     sendOn(waiting, call.target());
@@ -267,10 +340,7 @@ final class Holdback {
             }
             // A stage is decided again after a keyed block, which may be waiting for just that.
             case Draft.Resolve resolve when resolve.resolver().isOfStage -> use(waiting, resolve.resolver());
-            case Draft.Resolve resolve -> {
-                sendOn(waiting, resolve.resolver());
-                followLateRequests(waiting, resolve.resolver());
-            }
+            case Draft.Resolve resolve -> sendOn(waiting, resolve.resolver());
             case Draft.AwaitRoom(Held reference, Held promise) -> {
                 sendOn(waiting, reference);
                 sendOn(waiting, promise);
@@ -351,34 +421,34 @@ final class Holdback {
         countDown(Objects.requireNonNullElse(awaited.remove(promise), List.of()));
     }
 
-    /** Answers go last, so that they follow the plain calls that only their own requests held back. */
     private void countDown(List<Waiting> waiters) {
         var remaining = new ArrayDeque<>(waiters);
-        var answers = new ArrayDeque<Waiting>();
-        while (!remaining.isEmpty() || !answers.isEmpty()) {
-            boolean isAnswersTurn = remaining.isEmpty();
-            Waiting waiting = isAnswersTurn ? answers.remove() : remaining.remove();
-            if (isAnswersTurn || (--waiting.missing == 0 && !waiting.isAnswer)) {
+        for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
+            if (--waiting.missing == 0) {
                 leave(waiting);
                 remaining.addAll(waiting.followers);
-            } else if (waiting.missing == 0) {
-                answers.add(waiting);
             }
         }
     }
 
     private void leave(Waiting waiting) {
         all.remove(waiting);
+        answers.remove(waiting);
         for (Topic topic : waiting.topics) {
             ends.computeIfPresent(topic, (_, line) -> line.remove(waiting) && line.isEmpty() ? null : line);
         }
-        if (waiting.work instanceof Work.Release(Held released)) {
-            if (released.heldRelease != waiting) {
-                return;
-            }
-            released.heldRelease = null;
+        if (!(waiting.work instanceof Work.Release(Held released)) || released.heldRelease == waiting) {
+            passOn(waiting.work);
         }
-        next.accept(waiting.work);
+    }
+
+    private void passOn(Work work) {
+        if (work instanceof Work.Release(Held released)) {
+            released.heldRelease = null;
+        } else if (work instanceof Draft draft && draft.once != null) {
+            unasked.remove(draft);
+        }
+        next.accept(work);
     }
 
     /** Some handles, and all that the settled promises among them lead to. */

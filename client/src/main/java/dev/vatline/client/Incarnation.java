@@ -1,6 +1,7 @@
 package dev.vatline.client;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.values.Outcomes;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -162,7 +163,7 @@ final class Incarnation implements Line.Owner {
             switch (work) {
                 case Draft draft -> draft.breakResults(reason.asNotRun());
                 case Work.Barrier barrier -> pass(barrier, reason);
-                case Work.Release _, Work.Drop _, Work.Seen _, Work.Report _ -> {}
+                case Work.Release _, Work.Drop _, Work.Seen _, Work.AfterSends _, Work.AskKey _, Work.FinishKey _ -> {}
             }
         }
         unbound.clear();
@@ -179,6 +180,7 @@ final class Incarnation implements Line.Owner {
     public void opened(int version, int mostPacketBytes) {
         binder.nodesPacketBytes = mostPacketBytes;
         binder.version = version;
+        holdback.maySendEarly = version >= Versions.SECOND;
         attached = false;
         mayExist = true;
         previews.connectionOpened();
@@ -282,6 +284,11 @@ final class Incarnation implements Line.Owner {
             case Event.Told told -> inbox.told(told);
             case Event.Deliver deliver -> inbox.deliver(deliver);
             case Event.Refused(long request, Outcome.Failure failure) -> outbox.refused(request, failure);
+            case Event.KeyFound found -> {
+                if (binder.heard(found)) {
+                holdback.keyFound();
+                }
+            }
             case Event.Collected(long object) -> scope.exports.forget(object);
             case Event.Published(String label, long object) -> scope.exports.inherit(label, object);
             case Event.Lease lease -> {
@@ -294,7 +301,9 @@ final class Incarnation implements Line.Owner {
 
     private void tick() {
         scope.holdings.collect();
-        holdback.warnOfLongWait(environment.loop().steadyMillis());
+        if (holdback.endLongWaits(environment.loop().steadyMillis())) {
+            onLoop(this::pump);
+        }
         boolean mayDoze = attached && line.isSure() && !scope.holdings.hasAnythingToSay() && !receipts.isOwed(true);
         if (ticker.again(mayDoze)) {
             line.ping();
@@ -349,6 +358,7 @@ final class Incarnation implements Line.Owner {
     /** Numbers what the program has submitted, and sends it. */
     private void pump() {
         ticker.wake();
+        holdback.rearrangeIfDue();
         for (Work work : scope.intake.take()) {
             if (work instanceof Draft draft && draft.overtakes) {
                 unbound.addFirst(draft);
@@ -376,7 +386,9 @@ final class Incarnation implements Line.Owner {
             case Work.Release(Held held) -> scope.holdings.release(held);
             case Work.Drop(Held held) -> scope.holdings.drop(held);
             case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
-            case Work.Report report -> report.send().run();
+            case Work.AfterSends(Runnable task) -> task.run();
+            case Work.AskKey(Draft request) -> binder.askAboutKey(request);
+ case Work.FinishKey(Draft request) -> binder.finishKey(request);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;

@@ -61,7 +61,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         @Override
         public void afterItsRequests(Runnable report) {
             if (hasAnswer) {
-                session.scope.intake.submit(new Work.Report(job.id(), report));
+                session.scope.intake.submit(new Work.AfterSends(report));
             } else {
                 report.run();
             }

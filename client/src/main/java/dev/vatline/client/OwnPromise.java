@@ -9,9 +9,7 @@ import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,7 @@ final class OwnPromise {
     /** Fixed by the first fingerprint, so that one process's attempts agree. The promises of one stage share it. */
     private final AtomicLong identity;
 
-    /** The calls that were answered with it before it was decided. */
-    private List<UUID> answered = List.of();
-
+    private boolean isAnswer;
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
     private @Nullable Orders orders;
@@ -43,14 +39,13 @@ final class OwnPromise {
                     held.own.isResolverUsed = true;
                 }
             }
-            if (draft.answers != null
-                    && step instanceof Draft.Answer(long _, Outcome.Reference _, List<Held> mentions)) {
+            if (step instanceof Draft.Answer(long _, Outcome.Reference _, List<Held> mentions)) {
                 Held result = mentions.getFirst();
                 if (result.own != null
                         && result.own.decision == null
                         && result.decided == null
                         && result.isUnsettled()) {
-                    result.own.noteAnswer(draft.answers);
+                    result.own.isAnswer = true;
                 }
             }
             // A stage that completes in a keyed block is decided again after it.
@@ -63,13 +58,9 @@ final class OwnPromise {
         }
     }
 
-    private void noteAnswer(UUID call) {
-        answered = answered.isEmpty() ? new ArrayList<>(1) : answered;
-        answered.add(call);
-    }
-
-    List<UUID> answeredCalls() {
-        return answered;
+    /** Whether a call was answered with it before it was decided. */
+    boolean isAnswer() {
+        return isAnswer;
     }
 
     /** If the resolver was passed on or used before, only the kernel knows which decision counts. */

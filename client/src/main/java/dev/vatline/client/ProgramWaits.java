@@ -5,7 +5,6 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -96,9 +95,8 @@ final class ProgramWaits {
         if (inner.isDone()) {
             complete.run();
         } else {
-            UUID cause = session.scope.caller().cause;
             var _ = inner.whenComplete(
-                    (_, _) -> environment.threads().callbacks().execute(() -> session.scope.runFor(cause, complete)));
+                    (_, _) -> environment.threads().callbacks().execute(complete));
         }
         return outer;
     }

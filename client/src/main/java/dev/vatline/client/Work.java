@@ -1,10 +1,9 @@
 package dev.vatline.client;
 
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** What the program's threads hand to the loop. It is done in the order in which it was submitted. */
-sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier, Work.Report {
+sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier, Work.AfterSends, Work.AskKey, Work.FinishKey {
     /** Gives up a handle. */
     record Release(Held held) implements Work {}
 
@@ -14,8 +13,14 @@ sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Ba
     /** Says that the program has looked at a result's failure. */
     record Seen(Held held) implements Work {}
 
-    /** Lets a worker report an answer, after the requests that were sent for its call. */
-    record Report(UUID call, Runnable send) implements Work {}
+    /** Runs a task once no earlier request is held back, apart from repeats. An answer waits for this. */
+    record AfterSends(Runnable task) implements Work {}
+
+    /** Asks the session about the key of a request that is held back. */
+    record AskKey(Draft request) implements Work {}
+
+    /** Gives the session the fingerprint of a request that was sent before its promises had settled. */
+    record FinishKey(Draft request) implements Work {}
 
     /** Completes when everything before it is saved, and fails if one of its caller's requests was refused. */
     record Barrier(Caller caller, CompletableFuture<Void> saved) implements Work {}

@@ -65,8 +65,8 @@ final class WorkQueue {
     }
 
     synchronized void held(Draft draft) {
+        heldBytes += draft.isHeld ? 0 : draft.sizeBytes();
         draft.isHeld = true;
-        heldBytes += draft.sizeBytes();
         makeRoomIfDue();
     }
 

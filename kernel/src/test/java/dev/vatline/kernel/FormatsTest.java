@@ -36,6 +36,8 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.KeyUse;
+import dev.vatline.wire.session.OpenSum;
 import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -180,10 +182,14 @@ class FormatsTest {
                 new Act.Answer(TICKET, new Outcome.Reference(PROMISE)),
                 new Act.Publish("label", OBJECT),
                 new Act.AwaitRoom(OBJECT, PROMISE));
+        var item = new OpenSum(-1, List.of(new OpenSum.Term(-2, PROMISE, 3)), List.of());
+        var open = new OpenSum(4, item.terms(), List.of(new OpenSum.Group(5, item)));
         List<FromClient> messages = List.of(
                 new FromClient.Attach("session", true, -3, false, 4, 5, true),
                 new FromClient.Request(
                         5, acts, new FromClient.Once("key", PROMISE, new Fingerprint(-5, 6, true)), TRACE),
+                new FromClient.Request(5, List.of(), FromClient.Once.asking("key"), null),
+                new FromClient.Request(5, acts, new FromClient.Once("key", PROMISE, Fingerprint.of(open)), null),
                 new FromClient.Acknowledge(6),
                 new FromClient.AskDependents(TICKET),
                 new FromClient.Leave());
@@ -209,6 +215,7 @@ class FormatsTest {
                         new Event.Told(PROMISE, FAILURE, 5, true),
                         new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6, new CallId(-2, TICKET)),
                         new Event.Collected(OBJECT),
+new Event.KeyFound(8, KeyUse.SENT),
                         new Event.Refused(7, FAILURE))
                 .forEach(event -> messages.add(new ToClient.Numbered(messages.size(), event)));
 

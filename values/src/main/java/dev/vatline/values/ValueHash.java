@@ -46,13 +46,15 @@ public final class ValueHash {
      * @param tellsDecimals whether a decimal differs from a double with the same digits
      * @param orders the sets and maps whose order counts
      * @param numbersAlikeItems whether a set's items that differ only in their references count in their order, as in format 2
+     * @param isAsWritten whether the order of every set and map counts
      */
-    public record Way(boolean tellsDecimals, @Nullable Orders orders, boolean numbersAlikeItems) {
-        public static final Way USUAL = new Way(false, null, false);
-        public static final Way OF_FORMAT_2 = new Way(false, null, true);
+    public record Way(boolean tellsDecimals, @Nullable Orders orders, boolean numbersAlikeItems, boolean isAsWritten) {
+        public static final Way USUAL = new Way(false, null, false, false);
+        public static final Way OF_FORMAT_2 = new Way(false, null, true, false);
+        public static final Way AS_WRITTEN = new Way(true, null, false, true);
 
         public static Way strict(@Nullable Orders orders) {
-            return new Way(true, orders, false);
+            return new Way(true, orders, false, false);
         }
     }
 
@@ -75,6 +77,8 @@ public final class ValueHash {
 
     /** A hash of the argument and the components that lead to the current item. A collection's items share it. */
     private long position;
+
+    private boolean hasSetOrMap;
 
     /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
     public ValueHash(Value value, boolean isForHost) {
@@ -105,6 +109,10 @@ public final class ValueHash {
         return kinds.stream().mapToLong(Long::longValue).sum();
     }
 
+    public boolean hasSetOrMap() {
+        return hasSetOrMap;
+    }
+
     public List<Place> places() {
         return places;
     }
@@ -116,6 +124,7 @@ public final class ValueHash {
         int tag = !in.isUnordered() ? in.tag() : token == ItemKind.LIST ? Cbor.UNORDERED_TAG : 0;
         position = mix(mix(outer, token.name().hashCode() + variant), tag);
         kinds.add(position);
+        hasSetOrMap |= in.isUnordered() || (token == ItemKind.FIELDS && in.isCounted());
         long content = content(token, outer == 0);
         position = outer;
         return content;
@@ -147,7 +156,7 @@ public final class ValueHash {
     }
 
     private boolean hasOwnOrder() {
-        return ordered != null && ordered.get(in.nextOffset());
+        return way.isAsWritten || (ordered != null && ordered.get(in.nextOffset()));
     }
 
     /** A message is a list of its method and its arguments. */
@@ -190,6 +199,7 @@ public final class ValueHash {
         in.next();
         inner.places.forEach(place -> places.add(place.among(references)));
         kinds.add(mix(position, inner.shape()));
+        hasSetOrMap |= inner.hasSetOrMap;
         return inner.hash;
     }
 

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
@@ -17,6 +19,11 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.KeyUse;
+import dev.vatline.wire.session.OpenSum;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,21 +65,84 @@ public final class IdempotencyKeys {
 
     @Nullable
     SavedKey find(Session session, String key) {
-        Value row = heap.row(session.id, SessionRows.key(SessionRows.ONCE, key));
-        return row == null ? null : read(session.id, row);
+        byte[] rowKey = SessionRows.key(SessionRows.ONCE, key);
+        Value row = heap.row(session.id, rowKey);
+        return row == null ? null : read(session.id, rowKey, row);
     }
 
-    private SavedKey read(long session, Value row) {
-        return WaitingKeys.owns(row) ? waiting.read(session, row) : SavedKey.read(row);
+    /** A repeat follows the question, so the key's lifetime begins again. */
+    KeyUse useOf(Session session, FromClient.Once question) {
+        String key = question.key();
+        SavedKey found = find(session, key);
+        if (found == null) {
+            return KeyUse.NONE;
+        }
+        SavedKey first = finish(session.id, question, found);
+        if (first.isWaiting()) {
+            Fingerprint fingerprint = first.fingerprint();
+            boolean isOpen = fingerprint == null ? first.wholes().isEmpty() : fingerprint.hash() == 0;
+            return isOpen ? KeyUse.OPEN : KeyUse.SENT;
+        }
+        begin(session.id, SessionRows.key(SessionRows.ONCE, key), first);
+        return KeyUse.ANSWERED;
+    }
+
+    /** A finished sum shows only that a repeat is the same. The fingerprint that its client sends later can show that one is not. */
+    private SavedKey finish(long session, FromClient.Once once, SavedKey saved) {
+        if (saved.fingerprint() != null || saved.compare(once.fingerprint(), true) != Fingerprint.Match.SAME) {
+            return saved;
+        }
+        byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
+        forgetOpenSum(session, key, saved);
+        var finished = new SavedKey(
+                saved.incarnation(), once.fingerprint().withoutWhole(), List.of(), saved.result(), saved.sinceMillis());
+        heap.put(session, session, key, finished.toRow());
+        return finished;
+    }
+
+    private void forgetOpenSum(long session, byte[] key, SavedKey saved) {
+        if (openSum(session, key, saved) != null) {
+            heap.put(session, session, keyOfSum(key), null);
+        }
+    }
+
+    private SavedKey read(long session, byte[] key, Value row) {
+        SavedKey saved = WaitingKeys.owns(row) ? waiting.read(session, row) : SavedKey.read(row);
+        Value sum = openSum(session, key, saved);
+        if (sum == null || Arrays.stream(sum.references()).anyMatch(name -> clists.outcome(session, name) == null)) {
+            return saved;
+        }
+        long[] wholes = Decoder.whole(sum.bytes(), OpenSum::read)
+                .finish(name -> Objects.requireNonNull(clists.outcome(session, name)));
+        return new SavedKey(
+                saved.incarnation(), null, Arrays.stream(wholes).boxed().toList(), saved.result(), SavedKey.WAITING);
+    }
+
+    private @Nullable Value openSum(long session, byte[] key, SavedKey saved) {
+        return saved.fingerprint() == null && saved.isWaiting() ? heap.row(session, keyOfSum(key)) : null;
+    }
+
+    private static byte[] keyOfSum(byte[] key) {
+        byte[] other = key.clone();
+        other[0] = SessionRows.OPEN_SUM;
+        return other;
     }
 
     void remember(Session session, FromClient.Once once) {
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
+        Fingerprint fingerprint = store.version() >= Versions.SECOND
+                ? once.fingerprint().withoutWhole()
+                : once.fingerprint().with(null);
+        OpenSum open = fingerprint.open();
+        if (open != null && canFinish(session.id, open)) {
+            var out = new Encoder();
+            open.write(out);
+            heap.put(session.id, session.id, keyOfSum(key), new Value(out.finish(), open.promises().distinct().toArray()));
+        }
         Value row = new SavedKey(
                         session.incarnation,
-                        store.version() >= Versions.SECOND
-                                ? once.fingerprint()
-                                : once.fingerprint().with(null),
+                        open == null ? fingerprint : null,
+                        List.of(),
                         SessionRows.mentioning(once.result()),
                         SavedKey.WAITING)
                 .toRow();
@@ -80,15 +150,21 @@ public final class IdempotencyKeys {
         await(session.id, key, row);
     }
 
+    /** If not, the key matches no repeat. */
+    private boolean canFinish(long session, OpenSum sum) {
+        long terms = sum.promises().count();
+        return store.version() >= Versions.SECOND
+                && terms > 0
+                && terms <= OpenSum.MOST_TERMS
+                && sum.promises().allMatch(name -> Names.isPromise(name) && clists.peek(session, name) != null);
+    }
+
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
     Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, SavedKey first) {
         if (!first.isWaiting()) {
             begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
         }
-        Fingerprint earlier = first.fingerprint();
-        Fingerprint.Match match = earlier == null
-                ? Fingerprint.Match.UNSURE
-                : earlier.compare(once.fingerprint(), first.incarnation() == session.incarnation);
+        Fingerprint.Match match = first.compare(once.fingerprint(), first.incarnation() == session.incarnation);
         if (match != Fingerprint.Match.SAME) {
             return match == Fingerprint.Match.OTHER ? REUSED : MAYBE_REUSED;
         }
@@ -130,9 +206,18 @@ public final class IdempotencyKeys {
         }
     }
 
-    /** Begins a waiting key's lifetime, now or once the promises in its row have settled. */
+    /** Begins a waiting key's lifetime, now or once the promises in its rows have settled. */
     private void await(long session, byte[] key, Value row) {
-        for (long name : row.references()) {
+        SavedKey saved = read(session, key, row);
+        Value sum = Objects.requireNonNullElse(openSum(session, key, saved), Value.EMPTY);
+        if (!awaitOneOf(session, key, row.references()) && !awaitOneOf(session, key, sum.references())) {
+            begin(session, key, saved);
+        }
+    }
+
+    /** Returns false if all have settled. */
+    private boolean awaitOneOf(long session, byte[] key, long[] names) {
+        for (long name : names) {
             Entry entry = clists.peek(session, name);
             if (entry != null && entry.isUnresolved()) {
                 Value message = new Value(key, Value.EMPTY.references());
@@ -146,13 +231,14 @@ public final class IdempotencyKeys {
                                 1,
                                 Act.Await.NEVER),
                         null);
-                return;
+                return true;
             }
         }
-        begin(session, key, read(session, row));
+        return false;
     }
 
     private void begin(long session, byte[] key, SavedKey saved) {
+        forgetOpenSum(session, key, saved);
         byte[] plain =
                 saved.promise() == Names.NONE ? null : KeySweep.plainBytes(clists.outcome(session, saved.promise()));
         Value result = plain == null ? saved.result() : new Value(plain, Value.EMPTY.references());
@@ -160,7 +246,7 @@ public final class IdempotencyKeys {
                 session,
                 session,
                 key,
-                new SavedKey(saved.incarnation(), saved.fingerprint(), result, store.timeMillis()).toRow());
+                new SavedKey(saved.incarnation(), saved.fingerprint(), saved.wholes(), result, store.timeMillis()).toRow());
         sweeps.apply(session).keyBegan(++begun);
     }
 }

@@ -134,6 +134,10 @@ public final class Requests {
         if (breach == null) {
             breach = checkMethods(principal, request.acts());
         }
+        if (once != null && once.result() == Names.NONE && request.acts().isEmpty()) {
+            events.add(session, new Event.KeyFound(request.sequence(), keys.useOf(session, once)));
+            once = null;
+        }
         if (breach == null && once != null) {
             breach = check(once, request.acts());
         }

@@ -27,6 +27,9 @@ public record SessionRows(Heap heap, Protocol protocol) {
     private static final byte[] WHEN_ENDED = {7};
     static final byte SWEEP = 8;
 
+    /** The unfinished sum of a key's first request, until its promises have settled. From version 5. */
+    static final byte OPEN_SUM = 9;
+
     void publish(Session session, String label, long object) {
         heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));
     }

@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ record WaitingKeys(Heap heap, Protocol protocol) {
             return new SavedKey(
                     incarnation,
                     new Fingerprint(isComplete ? hash : 0, own, false),
+                    List.of(),
                     SessionRows.mentioning(row.references()[0]),
                     SavedKey.WAITING);
         });

@@ -134,6 +134,7 @@ final class ClientProcess extends ActingVoice {
                     throw new AssertionError(vat + " has no " + Names.show(object) + " to collect");
                 }
             }
+            case Event.KeyFound found -> throw new AssertionError(vat + " did not ask: " + found);
             case Event.Refused refused -> throw new AssertionError(vat + " was refused: " + refused);
         }
         takeTurns();

@@ -9,6 +9,7 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keyed request waits in its client for the promises from outside its block, and holds back only what must follow it. */
 class HeldRequestsTest extends ClientTestBase {
@@ -58,7 +58,6 @@ class HeldRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the client cannot see what decides a vat's promise", withExceptions = AssertionError.class)
     void itEndsThoughOnlyALaterCallOnItsTargetDecidesItsPromise() {
         Promise<Long> code = bob.pending();
         Promise<Long> echo = client.once("key", () -> bob.echo(code));
@@ -67,19 +66,33 @@ class HeldRequestsTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(echo.isSettled()).isTrue();
+        assertThat(echo.get()).isEqualTo(7);
     }
 
     @Test
-    void itFailsIfTheDecisionOfItsOwnPromiseMustFollowIt() {
+    void itGoesFirstIfTheDecisionOfItsOwnPromiseMustFollowIt() {
+        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5))).isEqualTo(2);
+        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5))).isEqualTo(2);
+        assertThat(client.await(cy.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void atVersionFourItFailsInstead() {
+        Client old = World.plan().regions("east").clusterVersion(4).start().client("east");
+        Desk desk = desk(old, "cy", 0);
+
+        assertFails(() -> old.await(noteAtOwnPromise(old, desk), Duration.ofSeconds(5)), UNKNOWN, "Cycle");
+        assertThat(old.await(desk.notes())).isEmpty();
+    }
+
+    private static Promise<Integer> noteAtOwnPromise(Client client, Desk desk) {
         Deferred<Desk> payee = client.newPromise();
         Promise<Integer> held = client.once("key", () -> {
-            cy.tell(1);
+            desk.tell(1);
             return payee.promise().as(Desk.class).note(2);
         });
-        payee.resolver().resolve(cy);
-
-        assertFails(() -> client.await(held, Duration.ofSeconds(5)), UNKNOWN, "Cycle");
-        assertThat(client.await(payee.promise().as(Desk.class).notes())).isEmpty();
+        payee.resolver().resolve(desk);
+        return held;
     }
 
     @Test

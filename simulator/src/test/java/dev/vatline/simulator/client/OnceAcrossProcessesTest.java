@@ -294,11 +294,23 @@ class OnceAcrossProcessesTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the key has no order to compare with", withExceptions = AssertionError.class)
     void anOrderCountsThoughTheFirstRequestHadNone() {
         assertThat(keep("key", () -> new HashSet<>(List.of("Aa", "BB")))).isOne();
 
         assertFails(() -> keep("key", () -> new LinkedHashSet<>(List.of("BB", "Aa"))), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    void aHashMapIsALinkedOneInTheOrderThatItHad() {
+        var forth = linked(List.of("Aa", "BB"), name -> name);
+        var back = linked(List.of("BB", "Aa"), name -> name);
+        assertThat(keep("hash", () -> new HashMap<>(forth))).isOne();
+        assertThat(keep("linked", () -> forth)).isEqualTo(2);
+
+        assertThat(keep("hash", () -> forth)).isOne();
+        assertThat(keep("linked", () -> new HashMap<>(forth))).isEqualTo(2);
+        assertFails(() -> keep("hash", () -> back), UNKNOWN, "KeyReused");
+        assertFails(() -> keep("linked", () -> new HashMap<>(back)), UNKNOWN, "KeyReused");
     }
 
     @Test

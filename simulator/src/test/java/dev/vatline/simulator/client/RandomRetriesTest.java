@@ -34,9 +34,18 @@ class RandomRetriesTest extends ClientTestBase {
     private final SimulatedClient process = world.clientProcess("feed", "east", options -> options.named("feed"));
     private Client client = process.client();
     private Random random;
+    private boolean answersCalls;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("retries.seeds", 12));
+    }
+
+    /** Answers have requests sent early. A retry cannot be compared while the first still waits, so here none does. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItDoesInAProcessThatAnswersCalls(long seed) {
+        answersCalls = true;
+        eachRequestRunsOnceAndInOrder(seed);
     }
 
     @ParameterizedTest
@@ -55,6 +64,9 @@ class RandomRetriesTest extends ClientTestBase {
             var _ = replay(notes.subList(0, count));
             world.run(Duration.ofMillis(random.nextInt(800)));
             client = process.restart();
+            if (answersCalls) {
+                world.run(Duration.ofSeconds(15));
+            }
         }
 
         List<Integer> places =
@@ -95,6 +107,9 @@ class RandomRetriesTest extends ClientTestBase {
     }
 
     private void disturb() {
+        if (answersCalls && random.nextInt(4) == 0) {
+            var _ = client.export(Desk.Listener.class, Promise::of).hear(1);
+        }
         switch (random.nextInt(60)) {
             case 0 -> world.nodesIn("east").get(random.nextInt(3)).restart();
             case 1 -> {

@@ -65,11 +65,14 @@ public sealed interface Event {
     /** A request broke a rule, and none of its acts took effect. */
     record Refused(long request, Outcome.Failure failure) implements Event {}
 
+    /** Answers a request that {@linkplain FromClient.Once#asking asks} about a key. From version 5. */
+    record KeyFound(long request, KeyUse use) implements Event {}
+
     default int sizeBytes() {
         return switch (this) {
             case Told told -> told.outcome.sizeBytes();
             case Deliver deliver -> deliver.message.sizeBytes();
-            case Lease _, Published _, Collected _, Refused _ -> Long.BYTES;
+            case Lease _, Published _, Collected _, Refused _, KeyFound _ -> Long.BYTES;
         };
     }
 
@@ -88,6 +91,7 @@ public sealed interface Event {
             }
             case Collected(long object) -> out.tag(4).name(object);
             case Refused refused -> refused.failure.write(out.tag(5).number(refused.request));
+            case KeyFound(long request, KeyUse use) -> out.tag(6).number(request).choice(use);
         }
     }
 
@@ -100,6 +104,7 @@ public sealed interface Event {
             case 3 -> new Deliver(in.name(), in.name(), Value.read(in), in.count(), in.id());
             case 4 -> new Collected(in.name());
             case 5 -> new Refused(in.number(), Outcome.readFailure(in));
+            case 6 -> new KeyFound(in.number(), in.choice(KeyUse.values()));
             default -> throw Decoder.unknown("event", tag);
         };
     }

@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
  *     numbers that no other process has. Before 0.5.0 it had no shapes or outcomes, and so was zero for most requests.
  * @param isExact false if another attempt at this request could have another hash, as when one of its promises has failed
  * @param details null before version 5
+ * @param open for a request whose promises have not settled. The rest then means nothing.
  */
 public record Fingerprint(
-        long hash, long own, boolean isExact, @Nullable Details details) {
+        long hash, long own, boolean isExact, @Nullable Details details, @Nullable OpenSum open) {
     /**
      * Further sums over the same request.
      *
@@ -28,10 +29,12 @@ public record Fingerprint(
      * @param hasGivenObjects whether it uses objects that vats gave it, which may be new on each attempt
      * @param order one that counts the order of the sets and maps that have their own, or zero if none has
      * @param formerHash what format 2 had for {@code hash}, or zero if that is the same
+     * @param written one that counts the order of all sets and maps as they were written, or zero if there are none
+     * @param whole one that counts all that must be equal, for comparing with an {@link OpenSum}. Keys do not keep it.
      */
-    public record Details(long values, boolean hasGivenObjects, long order, long formerHash) {
+    public record Details(long values, boolean hasGivenObjects, long order, long formerHash, long written, long whole) {
         private boolean contradicts(Details other) {
-            return values != other.values || (order != 0 && other.order != 0 && order != other.order);
+            return values != other.values || (order != other.order && written != other.written);
         }
 
         private boolean mayDifferOnlyInNewObjects(Details other) {
@@ -43,6 +46,7 @@ public record Fingerprint(
     private static final int IS_EXACT = 1;
 
     private static final int HAS_DETAILS = 2;
+    private static final int IS_OPEN = 4;
 
     private static final int SHAPE_BITS = 40;
 
@@ -50,11 +54,23 @@ public record Fingerprint(
     private static final long ONLY_SHAPES = 0x5A_9E5D;
 
     public Fingerprint(long hash, long own, boolean isExact) {
-        this(hash, own, isExact, null);
+        this(hash, own, isExact, null, null);
+    }
+
+    public static Fingerprint of(OpenSum open) {
+        return new Fingerprint(0, 0, false, null, open);
+    }
+
+    /** As a key keeps it. */
+    public Fingerprint withoutWhole() {
+        return details == null
+                ? this
+                : with(new Details(
+                        details.values, details.hasGivenObjects, details.order, details.formerHash, details.written, 0));
     }
 
     public Fingerprint with(@Nullable Details details) {
-        return new Fingerprint(hash, own, isExact, details);
+        return new Fingerprint(hash, own, isExact, details, open);
     }
 
     /** For a request that has none of the client's own objects and promises. */
@@ -74,6 +90,9 @@ public record Fingerprint(
     }
 
     public Match compare(Fingerprint later, boolean isOfSameProcess) {
+        if (later.open != null) {
+            return Match.UNSURE;
+        }
         if (details != null
                 && later.details != null
                 && (hash == later.hash
@@ -129,12 +148,16 @@ public record Fingerprint(
     }
 
     public void write(Encoder out) {
+        if (open != null) {
+            open.write(out.number(hash).number(own).tag(IS_OPEN));
+            return;
+        }
         out.number(hash).number(own).tag((isExact ? IS_EXACT : 0) | (details == null ? 0 : HAS_DETAILS));
         if (details != null) {
             out.number(details.values)
                     .flag(details.hasGivenObjects)
                     .number(details.order)
-                    .number(details.formerHash);
+                    .number(details.formerHash).number(details.written).number(details.whole);
         }
     }
 
@@ -142,6 +165,9 @@ public record Fingerprint(
         long hash = in.number();
         long own = in.number();
         int tag = in.tag();
+        if (tag == IS_OPEN) {
+            return of(OpenSum.read(in));
+        }
         if (tag > (IS_EXACT | HAS_DETAILS)) {
             throw Decoder.unknown("fingerprint", tag);
         }
@@ -149,7 +175,8 @@ public record Fingerprint(
                 hash,
                 own,
                 (tag & IS_EXACT) != 0,
-                (tag & HAS_DETAILS) == 0 ? null : new Details(in.number(), in.flag(), in.number(), in.number()));
+                (tag & HAS_DETAILS) == 0 ? null : new Details(in.number(), in.flag(), in.number(), in.number(), in.number(), in.number()),
+ null);
     }
 
     /** SplitMix64's step. */

@@ -3,6 +3,7 @@ package dev.vatline.wire.session;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
+import dev.vatline.base.Names;
 import dev.vatline.base.Part;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
@@ -56,10 +57,21 @@ public sealed interface FromClient {
      * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped. {@code result} then becomes
      * a promise for the first request's result, kept once, or fails if their fingerprints differ. A client sends it only once
      * the promises that it uses have settled, so what follows a repeat on the same objects also follows the first request.
+     * From version 5 it may send a first request sooner, with an {@link OpenSum}.
      *
      * @param result a promise that the request makes and keeps once. It keeps and releases nothing else.
      */
-    record Once(String key, long result, Fingerprint fingerprint) {}
+    record Once(String key, long result, Fingerprint fingerprint) {
+        /** For a request with no acts, which gets an {@link Event.KeyFound}. From version 5. */
+        public static Once asking(String key) {
+            return finishing(key, new Fingerprint(0, 0, false));
+        }
+
+        /** The same, with the fingerprint of a first request that was sent with an {@link OpenSum}. */
+        public static Once finishing(String key, Fingerprint fingerprint) {
+            return new Once(key, Names.NONE, fingerprint);
+        }
+    }
 
     /** Says that every event up to this number has been handled. */
     record Acknowledge(long event) implements FromClient {}

@@ -1,0 +1,243 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.values.service.ServicePolicy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An answer has a keyed request sent before its promises have settled. Its retries must not notice. */
+class EarlyRequestsTest extends ClientTestBase {
+    interface Counter extends Remote {
+        Promise<Integer> count(Set<List<Desk>> pairs);
+    }
+
+    static final class Counting extends Durable<Void> implements Counter {
+        private int calls;
+
+        @Override
+        public Promise<Integer> count(Set<List<Desk>> pairs) {
+            return Promise.of(++calls);
+        }
+    }
+
+    private static final Duration A_WHILE = Duration.ofSeconds(3);
+
+    private final Client operator = world.client("south");
+    private final Desk ann = desk(operator, "ann", WEST);
+    private final Desk bob = desk(operator, "bob", SOUTH);
+    private final SimulatedClient process = world.clientProcess("payer", "east", options -> options.named("payer"));
+    private Client client = process.client();
+
+    @Test
+    void itsTargetIsCompared() {
+        assertCompared(name -> {
+            Desk desk = slowly(name);
+            return client.once("key", () -> desk.note(1));
+        });
+    }
+
+    @Test
+    void soIsAValue() {
+        assertCompared(name -> {
+            Promise<Long> code = client.await(find("bob")).pending();
+            world.after(A_WHILE, () -> {
+                var _ = bob.decide(name.hashCode());
+            });
+            return client.once("key", () -> find("ann").echo(code));
+        });
+    }
+
+    @Test
+    void soIsAPromiseOfItsOwn() {
+        assertCompared(false, name -> {
+            Deferred<Desk> own = client.newPromise();
+            world.after(A_WHILE, () -> own.resolver().resolve(find(name)));
+            return client.once("key", () -> own.promise().as(Desk.class).note(1));
+        });
+    }
+
+    @Test
+    void soIsALaneBesideAVat() {
+        for (String name : List.of("of-ann", "of-bob")) {
+            world.createService(name, ServicePolicy.DEFAULT);
+            operator.serve(name, Desk.Listener.class, Promise::of);
+        }
+        assertCompared(name -> {
+            Desk.Listener lane = client.service("of-" + name, Desk.Listener.class, "lane");
+            Desk desk = find("bob");
+            return client.once("key", () -> {
+                desk.tell(1);
+                return lane.hear(1);
+            });
+        });
+    }
+
+    @Test
+    void soIsAnItemOfASet() {
+        operator.await(operator.create("counter", Counter.class, Blueprint.of(Counting.class)));
+        assertCompared(name -> {
+            var pairs = Set.of(List.of(slowly(name), find("ann")), List.of(find("bob"), find("bob")));
+            return client.once("key", () -> client.lookup("counter", Counter.class).count(pairs));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 4, 6, 8, 11, 14, 18, 25, 100})
+    void itOutlastsItsSessionsLeader(int millis) {
+        Desk desk = slowly("ann");
+        var _ = client.once("key", () -> desk.note(1));
+        desk.tell(2);
+        world.after(Duration.ofMillis(millis), () -> world.nodesIn("east").forEach(node -> node.restart()));
+        answerACall();
+        client = process.restart();
+
+        Desk again = slowly("ann");
+        Promise<Integer> retry = client.once("key", () -> again.note(1));
+        assertThat(client.await(retry)).isOne();
+        assertThat(client.await(again.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aProgramWhosePromiseNeedsAnAnswerCanBeRunAgain() {
+        Supplier<Promise<Integer>> program = () -> {
+            Desk ledger = client.await(find("ann"));
+            Desk payee = pickedAfter(() -> ledger.tell(2));
+            Promise<Integer> result = client.once("key", () -> {
+                ledger.tell(1);
+                return payee.note(1);
+            });
+            payee.tell(2);
+            return result;
+        };
+        assertThat(client.await(program.get(), A_WHILE)).isOne();
+        client = process.restart();
+        assertThat(client.await(program.get(), A_WHILE)).isOne();
+        world.run(A_WHILE);
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L, 2L);
+        assertThat(operator.await(bob.notes())).containsExactly(1L, 2L, 2L);
+    }
+
+    @Test
+    void aRepeatHoldsUpAnAnswerForAMinuteAtMost() {
+        Desk retry = repeatWithACallOnItsResult();
+
+        assertFails(() -> client.await(retry, Duration.ofSeconds(65)), UNKNOWN, "KeyReused");
+        answerACall();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the answer must follow a call that needs the comparison", withExceptions = AssertionError.class)
+    void aRetryGetsItsResultThoughACallOnItHoldsUpTheAnswerThatItNeeds() {
+        assertSucceeds(Promise.of(repeatWithACallOnItsResult()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first request's sum is not finished", withExceptions = AssertionError.class)
+    void aRetryGetsItsResultThoughTheFirstStillWaits() {
+        Desk desk = slowly("ann");
+        var _ = client.once("key", () -> desk.note(1));
+        answerACall();
+        client = process.restart();
+
+        Desk found = find("ann");
+        assertSucceeds(client.once("key", () -> found.note(1)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "it cannot be told from a slow promise", withExceptions = AssertionError.class)
+    void aRetryEndsThoughOnlyItsSkippedCallWouldDecideItsPromise() {
+        Desk desk = client.await(find("bob"));
+        Supplier<Promise<Long>> attempt = () -> {
+            Promise<Long> code = desk.pending();
+            return client.once("key", () -> {
+                var _ = desk.decide(7);
+                return desk.echo(code);
+            });
+        };
+        client.await(attempt.get(), Duration.ofMinutes(2));
+
+        Promise<Long> retry = attempt.get();
+        assertThat(world.runUntil(retry::isSettled, Duration.ofMinutes(3))).isTrue();
+    }
+
+    private void assertSucceeds(Promise<?> retry) {
+        assertThat(world.runUntil(retry::isSettled, Duration.ofMinutes(2))).isTrue();
+        assertThat(retry.failure()).isEmpty();
+    }
+
+    private Desk repeatWithACallOnItsResult() {
+        Desk found = find("bob");
+        client.await(client.once("key", found::another));
+        Desk payee = pickedAfter(() -> {});
+        Desk retry = client.once("key", payee::another);
+        retry.tell(1);
+        return retry;
+    }
+
+    private Desk pickedAfter(Runnable task) {
+        return client.export(HeldAnswersTest.Picker.class, () -> {
+                    task.run();
+                    return find("bob");
+                })
+                .pick();
+    }
+
+    /** The first process dies before the promises settle, unless it must decide one. */
+    private void assertCompared(Function<String, Promise<?>> request) {
+        assertCompared(true, request);
+    }
+
+    private void assertCompared(boolean dies, Function<String, Promise<?>> request) {
+        Promise<?> first = request.apply("ann");
+        var saved = client.saved();
+        answerACall();
+        assertThat(world.runUntil(saved::isDone, Duration.ofMillis(1))).isTrue();
+        assertThat(first.isSettled()).isFalse();
+        if (dies) {
+            client = process.restart();
+            world.run(A_WHILE.multipliedBy(2));
+        }
+        Object result = client.await(dies ? request.apply("ann") : first);
+
+        for (int round = 0; round < 2; round++) {
+            assertFails(() -> client.await(request.apply("bob")), dies || round > 0 ? UNKNOWN : NOT_RUN, "KeyReused");
+            Promise<?> retry = request.apply("ann");
+            answerACall();
+            assertThat((Object) client.await(retry)).isEqualTo(result);
+            client = process.restart();
+        }
+    }
+
+    private void answerACall() {
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1));
+    }
+
+    private Desk slowly(String name) {
+        Deferred<Desk> late = operator.newPromise();
+        operator.await(bob.setNext(late.promise().as(Desk.class)));
+        world.after(A_WHILE, () -> late.resolver().resolve(operator.lookup(name, Desk.class)));
+        return client.await(find("bob")).next();
+    }
+
+    private Desk find(String name) {
+        return client.lookup(name, Desk.class);
+    }
+}
