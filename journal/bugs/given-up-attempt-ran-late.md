@@ -6,7 +6,7 @@
 
 **Cause.** A timeout was taken for the end of the attempt, although its worker could see that it still ran.
 
-**Fix.** A stage keeps its place, as a method does. If the policy can give calls up, the worker also tells the service when an attempt overruns, and when it ends. The caller still hears on time, but the lane waits. A call that is answered holds nothing up, since its late attempt is a repeat under a stored key. Release 0.4.0 would never let such a lane go on, so the service heeds this from cluster version 5.
+**Fix.** A stage keeps its place, as a method does. The worker also tells the service when an attempt overruns, and when it ends. At first it did so only if the policy could give calls up, so `services set` let a lane pass such an attempt. The caller still hears on time, but the lane waits. A call that is answered holds nothing up, since its late attempt is a repeat under a stored key. Release 0.4.0 would never let such a lane go on, so the service heeds this from cluster version 5.
 
 Cancelling the stage was rejected. That marks a future as done without stopping its work, and fails it for every other call that shares it.
 
@@ -14,4 +14,4 @@ Cancelling the stage was rejected. That marks a future as done without stopping 
 
 So a worker waits for one minute, and then logs a warning. The caller is told `UNKNOWN`, and no other lane is touched. The default policy gives nothing up.
 
-**Test.** `ServicesTest.anAttemptThatWasGivenUp*`, `aLaneWaitsAMinute*`, `aLaneDoesNotWait*` and `WorkersTest.aStageThatOutlastsItsTimeout*`. `ServicesTest.norDoesOneThatOverrunsByMinutes` is expected to fail.
+**Test.** `ServicesTest.anAttemptThatWasGivenUp*`, `norDoesOneThatANewPolicy*`, `aLaneWaitsAMinute*`, `aLaneDoesNotWait*` and `WorkersTest.aStageThatOutlastsItsTimeout*`. `ServicesTest.norDoesOneThatOverrunsByMinutes` is expected to fail.

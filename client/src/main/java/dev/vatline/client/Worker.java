@@ -110,7 +110,7 @@ public final class Worker {
     /** The attempts that have timed out, and still run. */
     private int overrunning;
 
-    /** The calls of those that a lane may be waiting for. */
+    /** The calls of those that a lane may be waiting for, now or under a later policy. */
     private final List<Long> awaitedOverruns = new ArrayList<>();
 
     private @Nullable WorkerDesk desk;
@@ -122,6 +122,9 @@ public final class Worker {
     private boolean hasReservedBatch;
     private boolean awaitsWork;
     private boolean isStopping;
+
+    /** By the latest policy. If not, no lane waits for an attempt that overruns, so neither does a stop. */
+    private boolean mayGiveUp;
 
     private Worker(Incarnation session, Loop loop, Role role, Attempts attempts) {
         this.session = session;
@@ -198,7 +201,7 @@ public final class Worker {
     private void exchangeIfDue() {
         if (!unsent.isEmpty() || (!awaitsWork && room(0) > 0)) {
             exchangeSoon();
-        } else if (isStopping && isIdle() && !isExchanging) {
+        } else if (isStopping && (mayGiveUp ? isIdle() : taken.isEmpty()) && !isExchanging) {
             ended.complete(null);
         }
     }
@@ -282,6 +285,7 @@ public final class Worker {
     }
 
     private void take(Batch batch) {
+        mayGiveUp = batch.policy().attempts().isPresent() || batch.policy().giveUpAfter().isPresent();
         // A service that took this worker for dead may give it a job that it still has.
         batch.jobs().stream()
                 .filter(job -> !taken.containsKey(job.number()))
@@ -397,13 +401,11 @@ public final class Worker {
     private final class Timeout {
         private final long number;
         private final Duration length;
-        private final boolean mayBeGivenUp;
         private Loop.Timer timer = () -> {};
 
         Timeout(long number, ServicePolicy policy) {
             this.number = number;
             length = policy.timeout();
-            mayBeGivenUp = policy.attempts().isPresent() || policy.giveUpAfter().isPresent();
         }
 
         void watch(Attempt attempt, Ending done, long passedNanos) {
@@ -433,7 +435,6 @@ public final class Worker {
             after(over, patience::cancel);
             overrunning++;
             after(CompletableFuture.allOf(returned, over), () -> overrunning--);
-            if (mayBeGivenUp) {
                 // This goes ahead of the timeout's report, which is still queued on the loop.
                 unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
                 awaitedOverruns.add(number);
@@ -441,7 +442,6 @@ public final class Worker {
                     awaitedOverruns.remove(Long.valueOf(number));
                     unsent.add(AttemptReport.of(Notice.HAS_ENDED, number));
                 });
-            }
         }
 
         private void after(CompletableFuture<Void> event, Runnable task) {

@@ -521,7 +521,6 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A new policy gives a resting call up at once", withExceptions = AssertionError.class)
     void norDoesOneThatANewPolicyGivesUp() {
         world.createService(NAME, POLICY.withTimeout(SECOND));
         Client process = world.client("east");
@@ -533,6 +532,7 @@ class ServicesTest {
         configure(POLICY.withTimeout(SECOND).withAttempts(1));
 
         assertThat(world.runUntil(next::isSettled, SECOND.multipliedBy(10))).isFalse();
+        assertThat(client.await(next, SECOND.multipliedBy(60))).isEqualTo("next");
     }
 
     @Test
