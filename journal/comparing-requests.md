@@ -23,12 +23,14 @@ No format changes, so it needs no cluster version. A kernel of 0.4.0 still compa
 
 ## Details, from version 5
 
-Two sums could not also say what follows, so a fingerprint has three more, and a flag. They count only if both requests have them.
+Two sums could not also say what follows, so a fingerprint has five more, and a flag. They count only if both requests have them.
 
 | Sum | What it decides |
 |---|---|
 | Values, with all objects alike and a decimal unlike a double | If only objects differ, and both requests use one that a vat gave them, the answer is `UNKNOWN`: [it may be new each time](bugs/retry-on-a-given-lane-said-not-run.md). |
-| The order of sets and maps that have their own | If both have one and they differ, [`UNKNOWN`](bugs/key-ignored-an-order.md). |
+| The order of sets and maps that have their own | If they differ, and so does the next, [`UNKNOWN`](bugs/key-ignored-an-order.md). |
+| The order of all sets and maps, as written | It lets a `LinkedHashMap` match the `HashMap` that it was read from. |
+| All that must be equal, in one sum | It is compared with a first request that was [sent early](early-requests.md). Keys do not keep it. |
 | Format 2's hash, for a set of alike items | It also matches that release's saved key. |
 
 ## True retries that cannot get their result

@@ -49,12 +49,5 @@ A keyed POST's digest cannot be computed again, so the gateway still sends the f
 ## Costs
 
 - A block that uses an unsettled promise is sent one round trip later.
-- A program whose promise is decided only by the keyed call, or by a later call on its target, now waits for ever.
+- A program whose promise is decided only by the keyed call, or by a later call on its target, waited for ever, and an answer overtook held requests. From version 5 a first request [can be sent early](early-requests.md).
 - Held requests have [a limit of their own](bugs/held-requests-blocked-their-decision.md).
-
-## The wait that cannot be ended
-
-Take `code = bob.pending(); once(bob.echo(code)); bob.f()`. In one history `f` decides the code. In another it does not, and an operator decides it an hour later. Until `f` has run, the client and every kernel hold the same in both, and `f` must follow `echo`.
-So no search finds a ring, and a time limit would fail the second program.
-
-Only sending the request early ends the first wait. Its key then has no whole fingerprint, so a sound program that is restarted during a long partition would get `UNKNOWN` for a true retry. Letting the kernel finish the fingerprint is the design that this page replaced. Neither was built again.

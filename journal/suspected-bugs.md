@@ -16,7 +16,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Long steps | [Two scans](bounded-steps.md#what-still-grows) lack a bound. |
 | `abandon` | Its repairs are in the command's heap, so a loss that breaks millions of promises may not fit. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |
-| Posts | Stopping all nodes at once lost one answer of four. A full disk may make a post with a large reply repeat. |
 | `nodes drain` | If it is interrupted between its two changes, surplus kernels may never be retired. |
 
 ## Misleading messages
