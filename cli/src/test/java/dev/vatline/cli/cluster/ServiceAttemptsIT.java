@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
 
 /** Attempts on real threads and sockets, while nodes stop or are full. */
@@ -73,6 +74,23 @@ class ServiceAttemptsIT extends OnThreeNodes {
     @Test
     void aNodeThatIsStoppedWaitsForASlowPost() throws Exception {
         checkAReplyAfterAStop(Duration.ofSeconds(20));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the nodes that have no posts take the majority away", withExceptions = AssertionError.class)
+    void soItDoesIfAllNodesAreStoppedAtOnce() throws Exception {
+        try (Client client = connect()) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            var processes = cluster.nodes().stream().map(node -> node.process().orElseThrow()).toList();
+            processes.forEach(ProcessHandle::destroy);
+            Thread.sleep(Duration.ofSeconds(6));
+            accept(post);
+            processes.forEach(process -> process.onExit().join());
+            cluster.nodes().forEach(LocalNode::start);
+
+            assertThat(paid).succeedsWithin(PATIENCE);
+        }
     }
 
     private void checkAReplyAfterAStop(Duration delay) throws Exception {
