@@ -117,7 +117,9 @@ final class Draft implements Work {
     boolean isAnswer() {
         for (Step step : steps) {
             if (step instanceof Answer
-                    || (step instanceof Resolve resolve && resolve.resolver.own != null && resolve.resolver.own.isAnswer())) {
+                    || (step instanceof Resolve resolve
+                            && resolve.resolver.own != null
+                            && resolve.resolver.own.isAnswer())) {
                 return true;
             }
         }

@@ -49,7 +49,11 @@ final class Fingerprinter {
     private boolean isExact = true;
 
     private Fingerprinter(
-            Map<Held, Integer> stepsByResult, LastingIdentities<Long> identities, Way way, boolean tellsObjects, @Nullable Set<Held> awaited) {
+            Map<Held, Integer> stepsByResult,
+            LastingIdentities<Long> identities,
+            Way way,
+            boolean tellsObjects,
+            @Nullable Set<Held> awaited) {
         this.awaited = awaited;
         this.way = way;
         this.tellsObjects = tellsObjects;
@@ -81,7 +85,8 @@ final class Fingerprinter {
     }
 
     private static OpenSum wholeOf(Draft draft, LastingIdentities<Long> identities) {
-        return new Fingerprinter(new HashMap<>(), identities, Way.strict(draft.orders), true, Set.copyOf(draft.awaitable()))
+        return new Fingerprinter(
+                        new HashMap<>(), identities, Way.strict(draft.orders), true, Set.copyOf(draft.awaitable()))
                 .walk(draft)
                 .openSum();
     }

@@ -150,7 +150,9 @@ final class Holdback {
     }
 
     private static List<Held> unsettled(List<Held> handles) {
-        return handles.isEmpty() ? handles : handles.stream().filter(Held::isUnsettled).toList();
+        return handles.isEmpty()
+                ? handles
+                : handles.stream().filter(Held::isUnsettled).toList();
     }
 
     private void askAboutKeys() {
@@ -214,7 +216,8 @@ final class Holdback {
                 reach(List.of(released)).forEach(held -> queue(waiting, new Uses(held.name())));
             }
             case Work.Barrier _ -> queue(waiting, All.REQUESTS);
-            case Work.AfterSends _ when maySendEarly -> {
+            case Work.AfterSends _
+            when maySendEarly -> {
                 queue(waiting, All.UNSAVED_SENDS);
                 queue(waiting, All.ANSWERS);
                 answers.add(waiting);
@@ -276,7 +279,9 @@ final class Holdback {
         }
         if (ofAnswers.isOver(answers.isEmpty() ? null : answers.getFirst(), nowMillis)) {
             for (Waiting waiting : ahead(answers.getFirst())) {
-                if (waiting.work instanceof Draft draft && draft.isRepeat() && !unsettled(waiting.promises).isEmpty()) {
+                if (waiting.work instanceof Draft draft
+                        && draft.isRepeat()
+                        && !unsettled(waiting.promises).isEmpty()) {
                     draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
                     mustRearrange = true;
                 }
@@ -291,7 +296,11 @@ final class Holdback {
                     "The request with the key {} has waited for over a minute for {}, and is not sent. {} sends and waits"
                             + " are held back. If such a promise depends on one of them, they wait for ever.",
                     Values.quote(draft.once.key()),
-                    unsettled(first.promises).stream().map(Held::show).distinct().limit(5).toList(),
+                    unsettled(first.promises).stream()
+                            .map(Held::show)
+                            .distinct()
+                            .limit(5)
+                            .toList(),
                     all.size());
         }
     }

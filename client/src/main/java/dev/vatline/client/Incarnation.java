@@ -286,7 +286,7 @@ final class Incarnation implements Line.Owner {
             case Event.Refused(long request, Outcome.Failure failure) -> outbox.refused(request, failure);
             case Event.KeyFound found -> {
                 if (binder.heard(found)) {
-                holdback.keyFound();
+                    holdback.keyFound();
                 }
             }
             case Event.Collected(long object) -> scope.exports.forget(object);
@@ -388,7 +388,7 @@ final class Incarnation implements Line.Owner {
             case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
             case Work.AfterSends(Runnable task) -> task.run();
             case Work.AskKey(Draft request) -> binder.askAboutKey(request);
- case Work.FinishKey(Draft request) -> binder.finishKey(request);
+            case Work.FinishKey(Draft request) -> binder.finishKey(request);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;

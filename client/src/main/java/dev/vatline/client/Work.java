@@ -3,7 +3,8 @@ package dev.vatline.client;
 import java.util.concurrent.CompletableFuture;
 
 /** What the program's threads hand to the loop. It is done in the order in which it was submitted. */
-sealed interface Work permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier, Work.AfterSends, Work.AskKey, Work.FinishKey {
+sealed interface Work
+        permits Draft, Work.Release, Work.Drop, Work.Seen, Work.Barrier, Work.AfterSends, Work.AskKey, Work.FinishKey {
     /** Gives up a handle. */
     record Release(Held held) implements Work {}
 

@@ -285,7 +285,8 @@ public final class Worker {
     }
 
     private void take(Batch batch) {
-        mayGiveUp = batch.policy().attempts().isPresent() || batch.policy().giveUpAfter().isPresent();
+        mayGiveUp = batch.policy().attempts().isPresent()
+                || batch.policy().giveUpAfter().isPresent();
         // A service that took this worker for dead may give it a job that it still has.
         batch.jobs().stream()
                 .filter(job -> !taken.containsKey(job.number()))
@@ -435,13 +436,13 @@ public final class Worker {
             after(over, patience::cancel);
             overrunning++;
             after(CompletableFuture.allOf(returned, over), () -> overrunning--);
-                // This goes ahead of the timeout's report, which is still queued on the loop.
-                unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
-                awaitedOverruns.add(number);
-                after(over, () -> {
-                    awaitedOverruns.remove(Long.valueOf(number));
-                    unsent.add(AttemptReport.of(Notice.HAS_ENDED, number));
-                });
+            // This goes ahead of the timeout's report, which is still queued on the loop.
+            unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
+            awaitedOverruns.add(number);
+            after(over, () -> {
+                awaitedOverruns.remove(Long.valueOf(number));
+                unsent.add(AttemptReport.of(Notice.HAS_ENDED, number));
+            });
         }
 
         private void after(CompletableFuture<Void> event, Runnable task) {

@@ -215,7 +215,7 @@ class FormatsTest {
                         new Event.Told(PROMISE, FAILURE, 5, true),
                         new Event.Deliver(TICKET, OBJECT, PARCEL.value(), 6, new CallId(-2, TICKET)),
                         new Event.Collected(OBJECT),
-new Event.KeyFound(8, KeyUse.SENT),
+                        new Event.KeyFound(8, KeyUse.SENT),
                         new Event.Refused(7, FAILURE))
                 .forEach(event -> messages.add(new ToClient.Numbered(messages.size(), event)));
 

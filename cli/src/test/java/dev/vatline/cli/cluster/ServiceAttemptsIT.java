@@ -29,8 +29,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attempts on real threads and sockets, while nodes stop or are full. */
 @Timeout(300)
@@ -77,12 +77,16 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(value = "the nodes that have no posts take the majority away", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the nodes that have no posts take the majority away",
+            withExceptions = AssertionError.class)
     void soItDoesIfAllNodesAreStoppedAtOnce() throws Exception {
         try (Client client = connect()) {
             var paid = client.future(client.lookup("bank", Bank.class).pay());
             HttpExchange post = posts.take();
-            var processes = cluster.nodes().stream().map(node -> node.process().orElseThrow()).toList();
+            var processes = cluster.nodes().stream()
+                    .map(node -> node.process().orElseThrow())
+                    .toList();
             processes.forEach(ProcessHandle::destroy);
             Thread.sleep(Duration.ofSeconds(6));
             accept(post);

@@ -34,14 +34,15 @@ class ReplySpoolTest {
     void itIsReadThoughNoFileCanBeMade() throws Exception {
         var spool = new ReplySpool(folder.resolve("missing"));
 
-        assertThat(spool.read(new ByteArrayInputStream(reply), MOST_BYTES, room)).isEqualTo(reply);
+        assertThat(spool.read(new ByteArrayInputStream(reply), MOST_BYTES, room))
+                .isEqualTo(reply);
     }
 
     @Test
     void soItIsIfTheDiskFillsInTheMiddleOfAWrite() throws Exception {
         try (var file = Files.newByteChannel(folder.resolve("reply"), CREATE, READ, WRITE)) {
-            var small = (SeekableByteChannel) Proxy.newProxyInstance(
-                    null, new Class<?>[] {SeekableByteChannel.class}, (_, method, arguments) -> {
+            var small = (SeekableByteChannel)
+                    Proxy.newProxyInstance(null, new Class<?>[] {SeekableByteChannel.class}, (_, method, arguments) -> {
                         Object result = method.invoke(file, arguments);
                         if (file.isOpen() && file.size() > DISK_BYTES) {
                             file.truncate(DISK_BYTES);

@@ -137,7 +137,11 @@ public final class IdempotencyKeys {
         if (open != null && canFinish(session.id, open)) {
             var out = new Encoder();
             open.write(out);
-            heap.put(session.id, session.id, keyOfSum(key), new Value(out.finish(), open.promises().distinct().toArray()));
+            heap.put(
+                    session.id,
+                    session.id,
+                    keyOfSum(key),
+                    new Value(out.finish(), open.promises().distinct().toArray()));
         }
         Value row = new SavedKey(
                         session.incarnation,
@@ -246,7 +250,8 @@ public final class IdempotencyKeys {
                 session,
                 session,
                 key,
-                new SavedKey(saved.incarnation(), saved.fingerprint(), saved.wholes(), result, store.timeMillis()).toRow());
+                new SavedKey(saved.incarnation(), saved.fingerprint(), saved.wholes(), result, store.timeMillis())
+                        .toRow());
         sweeps.apply(session).keyBegan(++begun);
     }
 }

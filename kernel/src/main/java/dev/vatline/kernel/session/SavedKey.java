@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param result either no bytes and the promise, or the value that this settled to, which has no references
  * @param sinceMillis when its lifetime began, or {@link #WAITING}
  */
-record SavedKey(long incarnation, @Nullable Fingerprint fingerprint, List<Long> wholes, Value result, long sinceMillis) {
+record SavedKey(
+        long incarnation, @Nullable Fingerprint fingerprint, List<Long> wholes, Value result, long sinceMillis) {
     /** A step waits for its result to settle. */
     static final long WAITING = -1;
 
@@ -34,15 +35,19 @@ record SavedKey(long incarnation, @Nullable Fingerprint fingerprint, List<Long> 
             Fingerprint fingerprint = (tag & HAS_FINGERPRINT) == 0 ? null : Fingerprint.read(in);
             List<Long> wholes = (tag & HAS_WHOLES) == 0 ? List.of() : in.list(Decoder::number);
             return (tag & HAS_BEGUN) == 0
-                    ? new SavedKey(incarnation, fingerprint, wholes, Value.EMPTY.withReferences(row.references()), WAITING)
-                    : new SavedKey(incarnation, fingerprint, wholes, new Value(in.bytes(), row.references()), in.number());
+                    ? new SavedKey(
+                            incarnation, fingerprint, wholes, Value.EMPTY.withReferences(row.references()), WAITING)
+                    : new SavedKey(
+                            incarnation, fingerprint, wholes, new Value(in.bytes(), row.references()), in.number());
         });
     }
 
     Value toRow() {
         Encoder out = new Encoder()
                 .number(incarnation)
-                .tag((fingerprint == null ? 0 : HAS_FINGERPRINT) | (isWaiting() ? 0 : HAS_BEGUN) | (wholes.isEmpty() ? 0 : HAS_WHOLES));
+                .tag((fingerprint == null ? 0 : HAS_FINGERPRINT)
+                        | (isWaiting() ? 0 : HAS_BEGUN)
+                        | (wholes.isEmpty() ? 0 : HAS_WHOLES));
         if (fingerprint != null) {
             fingerprint.write(out);
         }

@@ -94,7 +94,8 @@ class EarlyRequestsTest extends ClientTestBase {
         operator.await(operator.create("counter", Counter.class, Blueprint.of(Counting.class)));
         assertCompared(name -> {
             var pairs = Set.of(List.of(slowly(name), find("ann")), List.of(find("bob"), find("bob")));
-            return client.once("key", () -> client.lookup("counter", Counter.class).count(pairs));
+            return client.once(
+                    "key", () -> client.lookup("counter", Counter.class).count(pairs));
         });
     }
 
@@ -144,7 +145,9 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the answer must follow a call that needs the comparison", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the answer must follow a call that needs the comparison",
+            withExceptions = AssertionError.class)
     void aRetryGetsItsResultThoughACallOnItHoldsUpTheAnswerThatItNeeds() {
         assertSucceeds(Promise.of(repeatWithACallOnItsResult()));
     }
@@ -214,8 +217,9 @@ class EarlyRequestsTest extends ClientTestBase {
         if (dies) {
             client = process.restart();
             world.run(A_WHILE.multipliedBy(2));
+            first = request.apply("ann");
         }
-        Object result = client.await(dies ? request.apply("ann") : first);
+        Object result = client.await(first);
 
         for (int round = 0; round < 2; round++) {
             assertFails(() -> client.await(request.apply("bob")), dies || round > 0 ? UNKNOWN : NOT_RUN, "KeyReused");

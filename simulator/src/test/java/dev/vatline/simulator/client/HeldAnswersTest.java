@@ -274,9 +274,9 @@ class HeldAnswersTest extends ClientTestBase {
         world.runUntil(() -> !calls.isEmpty());
         Desk unresolved = theirBank.next();
         var _ = process.once(calls.getFirst(), () -> {
- unresolved.tell(500);
- return payee.setNext(unresolved);
-});
+            unresolved.tell(500);
+            return payee.setNext(unresolved);
+        });
         later.resolver().resolve(theirBank);
         process.await(picked, A_WHILE);
         process.abort();

@@ -71,8 +71,10 @@ class HeldRequestsTest extends ClientTestBase {
 
     @Test
     void itGoesFirstIfTheDecisionOfItsOwnPromiseMustFollowIt() {
-        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5))).isEqualTo(2);
-        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5))).isEqualTo(2);
+        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5)))
+                .isEqualTo(2);
+        assertThat(client.await(noteAtOwnPromise(client, cy), Duration.ofSeconds(5)))
+                .isEqualTo(2);
         assertThat(client.await(cy.notes())).containsExactly(1L, 2L);
     }
 

@@ -91,7 +91,8 @@ public sealed interface Event {
             }
             case Collected(long object) -> out.tag(4).name(object);
             case Refused refused -> refused.failure.write(out.tag(5).number(refused.request));
-            case KeyFound(long request, KeyUse use) -> out.tag(6).number(request).choice(use);
+            case KeyFound(long request, KeyUse use) ->
+                out.tag(6).number(request).choice(use);
         }
     }
 

@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  * @param open for a request whose promises have not settled. The rest then means nothing.
  */
 public record Fingerprint(
-        long hash, long own, boolean isExact, @Nullable Details details, @Nullable OpenSum open) {
+        long hash,
+        long own,
+        boolean isExact,
+        @Nullable Details details,
+        @Nullable OpenSum open) {
     /**
      * Further sums over the same request.
      *
@@ -66,7 +70,12 @@ public record Fingerprint(
         return details == null
                 ? this
                 : with(new Details(
-                        details.values, details.hasGivenObjects, details.order, details.formerHash, details.written, 0));
+                        details.values,
+                        details.hasGivenObjects,
+                        details.order,
+                        details.formerHash,
+                        details.written,
+                        0));
     }
 
     public Fingerprint with(@Nullable Details details) {
@@ -157,7 +166,9 @@ public record Fingerprint(
             out.number(details.values)
                     .flag(details.hasGivenObjects)
                     .number(details.order)
-                    .number(details.formerHash).number(details.written).number(details.whole);
+                    .number(details.formerHash)
+                    .number(details.written)
+                    .number(details.whole);
         }
     }
 
@@ -175,8 +186,10 @@ public record Fingerprint(
                 hash,
                 own,
                 (tag & IS_EXACT) != 0,
-                (tag & HAS_DETAILS) == 0 ? null : new Details(in.number(), in.flag(), in.number(), in.number(), in.number(), in.number()),
- null);
+                (tag & HAS_DETAILS) == 0
+                        ? null
+                        : new Details(in.number(), in.flag(), in.number(), in.number(), in.number(), in.number()),
+                null);
     }
 
     /** SplitMix64's step. */

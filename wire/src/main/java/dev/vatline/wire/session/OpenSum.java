@@ -21,7 +21,7 @@ public record OpenSum(long known, List<Term> terms, List<Group> groups) {
     /** Enough for six lookups, each of which may have found a lane. */
     private static final int MOST_VALUES = 64;
 
-    /** @param asLane what it counts as if it is a lookup that finds a lane, or zero */
+    /** One promise. {@code asLane} is what it counts as if it is a lookup that finds a lane, or zero. */
     public record Term(long place, long promise, long asLane) {}
 
     /** References that go together in one item of a set. */
@@ -61,7 +61,9 @@ public record OpenSum(long known, List<Term> terms, List<Group> groups) {
 
     public void write(Encoder out) {
         out.number(known)
-                .list(terms, (term, to) -> to.number(term.place).name(term.promise).number(term.asLane))
+                .list(
+                        terms,
+                        (term, to) -> to.number(term.place).name(term.promise).number(term.asLane))
                 .list(groups, (group, to) -> group.sum.write(to.number(group.place)));
     }
 
