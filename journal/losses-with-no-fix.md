@@ -21,7 +21,17 @@ A cluster has one node. It stops, and its folder is copied. Later it starts on t
 2. In between it ran, gained two nodes and confirmed calls. Those nodes are down now.
 
 Its folder and configuration are the same in both, and name no node to wait for. It must serve in the first, or no cluster of one could restart, and must not in the second.
-Once an added node returns, [the kernels stop and say why](bugs/old-folder-outlived-added-witnesses.md), unless the map has been changed meanwhile.
+Once an added node returns, [the kernels stop and say why](witness-registers.md).
+
+## An empty witness that the folder never met
+
+A node is added to a cluster of one, and the first's folder is copied before the second has started. Later the first starts on that copy, and the second on an empty folder.
+
+1. Nothing happened in between, and this is the second's first start.
+2. In between both ran and confirmed calls. The second's volume is not mounted.
+
+Both folders are the same in both. The kernels must serve in the first, and not in the second. They stop once the volume is mounted.
+0.4.0 neither records folders nor shows them, so the same holds for a copy that it wrote, and for a witness that runs it.
 
 ## Two lost disks of three
 
@@ -74,6 +84,8 @@ The target's word that it has the kernel is on its way to the map.
 
 The map must end the move in the first, and has had the same packets in the second. Another round only makes another packet the last. Nothing is lost: the copy is on the volume, and the kernel waits until that is mounted.
 
+Keeping the old node's copy for longer would not end that wait. The target already leads when it sends its word, so it may have confirmed a call that only its volume has, or none. The old copy is the same in both, and so may not serve.
+
 ## Two restores of one backup
 
 1. A backup is restored at noon.
@@ -95,4 +107,4 @@ Both saved the same name. One program can have both lines, and nothing saved say
 
 ## Tests
 
-`ForgottenPastTest` has the folder from before others joined, `LostCommitsTest` the rest of the first five, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
+`ForgottenPastTest` has the folder from before others joined and the empty witness, `LostCommitsTest` the rest of the first six, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.

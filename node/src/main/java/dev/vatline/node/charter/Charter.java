@@ -148,6 +148,11 @@ public record Charter(
         return version() > LEAST_SKIP;
     }
 
+    /** Whether it has this node under this number, even as one that has been removed. */
+    public boolean lists(int node, String name) {
+        return node < map.nodes().size() && map.node(node).name().equals(name);
+    }
+
     public Holders holders() {
         return new Holders(tokens, pastRights);
     }

@@ -84,12 +84,6 @@ public final class Self implements Topology {
         return true;
     }
 
-    /** Whether a charter has this member under its number, even as one that has been removed. */
-    public boolean isListedIn(Charter charter) {
-        return id() < charter.map().nodes().size()
-                && charter.map().node(id()).name().equals(name);
-    }
-
     /** Has the process end, through the same listener as {@link #requireRegion}. */
     public synchronized void cannotServe(String reason) {
         whenUnfit.accept(reason);

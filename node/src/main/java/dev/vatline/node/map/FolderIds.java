@@ -54,6 +54,14 @@ final class FolderIds {
         record(node, LOST);
     }
 
+    /** Lets a node have any folder again. */
+    void forget(int node) {
+        if (recorded(node).isPresent()) {
+            leadership.rows().delete(rowOf(node));
+            leadership.commit(() -> {});
+        }
+    }
+
     private Optional<Long> recorded(int node) {
         return Optional.ofNullable(leadership.rows().get(rowOf(node))).map(row -> Decoder.whole(row, Decoder::number));
     }

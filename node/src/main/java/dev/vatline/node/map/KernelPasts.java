@@ -27,7 +27,6 @@ public final class KernelPasts {
     private final SavedFile echoesFile;
     private final AtomicLong outdatedProofs = new AtomicLong();
     private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
-    private final Map<Integer, Progress> strangersEchoes = new ConcurrentHashMap<>();
     private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
     private final BitSet filled = new BitSet();
     private List<Progress> echoes;
@@ -84,17 +83,6 @@ public final class KernelPasts {
         return remembered.get(kernel);
     }
 
-    /** A commit that was witnessed by a node which joined after this folder was copied. */
-    public @Nullable Progress seenByStranger(int kernel) {
-        return strangersEchoes.get(kernel);
-    }
-
-    void hearStranger(List<Progress> said) {
-        said.stream()
-                .filter(each -> each.kind() == Progress.Kind.ECHOED)
-                .forEach(echo -> strangersEchoes.putIfAbsent(echo.kernel(), echo));
-    }
-
     /** Sets what each check-in says of a kernel that is led here. */
     public void report(Progress progress) {
         reports.put(progress.kernel(), progress);
@@ -115,6 +103,10 @@ public final class KernelPasts {
 
     List<Progress> reports() {
         return Stream.concat(reports.values().stream(), echoes.stream()).toList();
+    }
+
+    List<Progress> echoes() {
+        return echoes;
     }
 
     byte[] begun() {

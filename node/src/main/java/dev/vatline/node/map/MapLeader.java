@@ -36,7 +36,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,8 +80,11 @@ public final class MapLeader {
     private final LostVersions lost;
     private final FolderIds folderIds;
     private final Set<Integer> reporters = new HashSet<>();
-    private final Set<Integer> strangers = new HashSet<>();
     private boolean mayBeOld = true;
+
+    /** Whether its own node's kernels have had their witnesses' word, or an override in its place. */
+    private boolean isCleared;
+
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -163,9 +165,13 @@ public final class MapLeader {
         }
     }
 
-    /** Whether the only keeper's log lacked the change that added a node. It is true once for each such node. */
-    boolean meetsStranger(int node) {
-        return strangers.remove(node);
+    /** Stops the kernels of which a witness saw commits that this folder has lost, wherever they are now. Runs {@code then} once that has committed. */
+    void stopKernels(List<Progress> echoes, Runnable then) {
+        catchUp();
+        records.add(
+                echoes.stream().filter(echo -> latest.seat(echo.kernel()) != null).map(Progress::outOfReach).toList(),
+                new byte[0]);
+        leadership.commit(then);
     }
 
     void reported(int node, PeerMessage.CheckIn checkIn) {
@@ -182,7 +188,29 @@ public final class MapLeader {
             folderIds.show(node, checkIn.folder());
             roll.setPosting(node, checkIn.isPosting().orElse(false));
             roll.setNewFolder(node, folderIds.isNew(node));
+        } else if (isAlone()) {
+            noteWitnessFolder(node, checkIn);
         }
+    }
+
+    /** Before operators can accept folders, a witness's own is the last that it showed while no kernel waited for its word. */
+    private void noteWitnessFolder(int node, PeerMessage.CheckIn checkIn) {
+        if (checkIn.testimony().isEmpty()) {
+            // It has gone back to a release that shows none.
+            folderIds.forget(node);
+        }
+        folderIds.show(node, checkIn.folder());
+        isCleared |= !mayBeOld || isReminded() || (node == self.id() && servesAllItsKernels(checkIn));
+        if (isCleared && folderIds.isNew(node)) {
+            folderIds.accept(node);
+        }
+    }
+
+    private boolean servesAllItsKernels(PeerMessage.CheckIn own) {
+        return latest.map().kernels().stream()
+                .filter(seat -> seat.holders().contains(self.id()))
+                .allMatch(seat -> own.led().stream()
+                        .anyMatch(led -> led.kernel() == seat.kernel() && led.kind() == Progress.Kind.COMMITTED));
     }
 
     /** See {@link FolderIds}. */
@@ -203,14 +231,14 @@ public final class MapLeader {
         proveIfPossible();
     }
 
-    PeerMessage.Counted answer(int node, long term, boolean isProven) {
+    PeerMessage.Counted answer(int node, long term, boolean isProven, Optional<Long> register) {
         List<Progress> held = new ArrayList<>();
         for (Seat seat : latest.map().kernels()) {
             boolean isHeld = seat.replicas().contains(node) || seat.leaving().contains(node);
             boolean needsWitness = isAlone() && seat.replicas().contains(self.id());
             Progress progress = isHeld || needsWitness ? records.progress(seat.kernel()) : null;
             if (progress != null) {
-                held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.as(Progress.Kind.ECHOED));
+                held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.echo());
             }
         }
         boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
@@ -221,7 +249,7 @@ public final class MapLeader {
                 hasAllKeepers,
                 records.begun(),
                 held,
-                reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty());
+                reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty(), register);
     }
 
     /** Lists vats that a kernel has given to another. */
@@ -456,10 +484,6 @@ public final class MapLeader {
         // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has
         // heard of.
         if (self.charter().version() > latest.version()) {
-            if (isAlone() && !records.isNew()) {
-                IntStream.range(latest.map().nodes().size(), self.map().nodes().size())
-                        .forEach(strangers::add);
-            }
             latest = self.charter();
             lost.suspect();
             latest.changes().forEach(auditLog::add);

@@ -1,5 +1,8 @@
 package dev.vatline.node.map;
 
+import java.util.stream.Stream;
+import dev.vatline.node.peer.PeerHandshake;
+import dev.vatline.node.peer.Testimony;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
@@ -38,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * check in with it. A node that missed one hears of it at its next check-in, or from any peer's hello or request. One
  * that the keepers do not answer asks other nodes.
  */
-public final class MapSync implements MapLeader.Outlet {
+public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(MapSync.class);
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
@@ -87,8 +90,9 @@ public final class MapSync implements MapLeader.Outlet {
     private final Listener listener;
     private final KernelPasts pasts;
     private final OwnFolder folder;
+    private final WitnessRegister register;
+    private final PeerRouter peers;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
-    private final int nodesAtStart;
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private boolean hasRoomyFile;
@@ -113,6 +117,7 @@ public final class MapSync implements MapLeader.Outlet {
             OwnFolder folder,
             PeerRouter peers,
             Tuning tuning,
+            long random,
             Listener listener) {
         this.loop = loop;
         this.self = self;
@@ -124,7 +129,9 @@ public final class MapSync implements MapLeader.Outlet {
         channels = peers.channels();
         routes = peers.routes();
         heardMillis = loop.steadyMillis();
-        nodesAtStart = self.map().nodes().size();
+        this.peers = peers;
+        register = new WitnessRegister(loop, storage, self, pasts.hasAnyBegun(), random);
+        peers.testify(register.testify(pasts.echoes()));
         byte[] saved = storage.load(Charter.FILE);
         hasRoomyFile = saved != null && storage.hasSpareRoom(Charter.FILE, saved);
         self.setKnowsTokens(saved != null);
@@ -211,12 +218,10 @@ public final class MapSync implements MapLeader.Outlet {
             case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
-                    keeper.reported(sender.node(), checkIn);
-                    // The log alone could have been cut short. If the map's file lacked the node too, the folder is
-                    // old.
-                    if (keeper.meetsStranger(sender.node()) && sender.node() >= nodesAtStart) {
-                        pasts.hearStranger(checkIn.led());
+                    if (!hearWitnesses(sender.node(), checkIn, keeper)) {
+                        return;
                     }
+                    keeper.reported(sender.node(), checkIn);
                 } else if (pasts.learn(checkIn.begun())) {
                     listener.charterChanged();
                 }
@@ -244,7 +249,7 @@ public final class MapSync implements MapLeader.Outlet {
                     boolean hasAllKeepers,
                     byte[] begun,
                     List<Progress> held,
-                    Optional<Boolean> isFolderAccepted) -> {
+                    Optional<Boolean> isFolderAccepted, Optional<Long> receipt) -> {
                 self.setAllKeepersUp(hasAllKeepers);
                 if (term != keepersTerm || unansweredCheckIns > 1) {
                     keepersTerm = term;
@@ -261,6 +266,8 @@ public final class MapSync implements MapLeader.Outlet {
                 // A newer charter may place fewer kernels here, and the answer says nothing of the others.
                 boolean isNews =
                         pasts.hear(isProven && version <= self.charter().version(), begun, held);
+                receipt.ifPresent(register::takeReceipt);
+                peers.testify(register.testify(pasts.echoes()));
                 isNews |= isFolderAccepted.map(folder::hear).orElse(false);
                 if (isProven && version >= self.charter().version()) {
                     isNews |= witnesses.keepersKnow(self.map().kernels().size());
@@ -273,7 +280,31 @@ public final class MapSync implements MapLeader.Outlet {
         }
     }
 
+    /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
+    private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
+        List<Testimony> forgotten = Stream.concat(checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
+                .filter(register::hasForgotten)
+                .toList();
+        for (Testimony said : forgotten) {
+            keeper.stopKernels(said.echoes(), () -> {
+                register.add(said);
+                checkIn();
+            });
+        }
+        if (forgotten.isEmpty()) {
+            register.checkedIn(node, checkIn.testimony());
+        }
+        return forgotten.isEmpty();
+    }
+
+    @Override
+    public void keep(Testimony testimony, Runnable then) {
+        register.keepHearsay(testimony, then);
+        refresh();
+    }
+
     /** Another node has given the version of its charter. */
+    @Override
     public void peerHas(long version) {
         if (witnesses.peerHas(version)) {
             trustAgreedTokens();
@@ -282,6 +313,7 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     /** Takes a peer's copy of the charter, if it is newer. One that shows that this release cannot serve ends the node. */
+    @Override
     public void offered(byte[] bytes) {
         int clusterVersion = ClusterVersion.of(bytes);
         // To a node that has a real charter, an earlier version is only old news.
@@ -313,7 +345,7 @@ public final class MapSync implements MapLeader.Outlet {
                     listener.disk(),
                     tuning.kernels(),
                     folder.id(),
-                    Optional.of(self.isPosting()));
+                    Optional.of(self.isPosting()), register.testify(pasts.echoes()), Optional.of(register.hearsay()));
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {
@@ -460,7 +492,7 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     private void answer(Sender sender, MapLeader keeper, boolean isProven) {
-        sender.reply(keeper.answer(sender.node(), listener.leaderOfMap().term(), isProven));
+        sender.reply(keeper.answer(sender.node(), listener.leaderOfMap().term(), isProven, register.receiptFor(sender.node())));
     }
 
     /** Many peers may tell of one version at once, and one copy is enough. */
@@ -489,7 +521,9 @@ public final class MapSync implements MapLeader.Outlet {
             return;
         }
         boolean wasMember = self.id() != ClusterMap.NOBODY;
-        if (wasMember && !self.isListedIn(charter)) {
+        if (wasMember && !charter.lists(self.id(), self.name())) {
+            // If the keeper dialled first, it has had no hello with this node's testimony.
+            checkIn();
             listener.forgotten(
                     ("the map has lost the change that added %s, so this node stops. Keep its data folder, which has"
                                     + " what is left of its kernels. To use the machine again, start it on an empty folder and add it")

@@ -392,7 +392,8 @@ public final class Channels {
                 incarnations.introductionTo(member.id()),
                 incarnations.of(member.id()),
                 Versions.OF_RELEASE,
-                charter.clusterVersion());
+                charter.clusterVersion(),
+incarnations.testimony());
         PeerConnection line = new PeerConnection(
                 this,
                 member.id(),

@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import java.util.Optional;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Incarnation.Displaced;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -51,6 +52,7 @@ public final class Incarnations {
     private final RestoreMarks marks;
     private final Map<Integer, Name> names = new HashMap<>();
     private final CompletableFuture<String> ousting = new CompletableFuture<>();
+    private volatile Optional<Testimony> testimony = Optional.empty();
 
     /** @param random must differ at each start */
     public Incarnations(Self self, long startedMillis, long random, RestoreMarks marks) {
@@ -67,6 +69,15 @@ public final class Incarnations {
     /** Has this process end as a displaced one does. */
     public void oust(String reason) {
         ousting.complete(reason);
+    }
+
+    /** Sets what this process's hellos say that it has witnessed. */
+    void testify(Optional<Testimony> latest) {
+        testimony = latest;
+    }
+
+    Optional<Testimony> testimony() {
+        return testimony;
     }
 
     public long own() {

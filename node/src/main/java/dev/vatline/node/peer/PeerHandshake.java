@@ -11,20 +11,28 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the hello of a node whose certificate was accepted, and decides whether it belongs here. */
 public final class PeerHandshake implements Connection.Listener {
     private static final long PATIENCE_NANOS = 10_000_000_000L;
 
+    /** Takes what a hello shows of the cluster's map and past, on the loop that accepts. */
+    public interface Listener {
+        void offered(byte[] charter);
+
+        void peerHas(long charterVersion);
+
+        /** Keeps the word of a node that the map has forgotten, and then runs {@code then}. */
+        void keep(Testimony testimony, Runnable then);
+    }
+
     private final Accepted connection;
     private final String name;
     private final Self self;
     private final List<Channels> channels;
     private final Channels control;
-    private final Consumer<byte[]> newerCharter;
-    private final LongConsumer peersVersion;
+    private final Listener map;
     private final Consumer<String> complain;
     private final Loop.Timer timer;
     private boolean isFetching;
@@ -40,16 +48,14 @@ public final class PeerHandshake implements Connection.Listener {
             Self self,
             List<Channels> channels,
             Channels control,
-            Consumer<byte[]> newerCharter,
-            LongConsumer peersVersion,
+Listener map,
             Consumer<String> complain) {
         this.connection = connection;
         this.name = name;
         this.self = self;
         this.channels = channels;
         this.control = control;
-        this.newerCharter = newerCharter;
-        this.peersVersion = peersVersion;
+this.map = map;
         this.complain = complain;
         timer = channels.getFirst().loop.schedule(PATIENCE_NANOS, connection::close);
     }
@@ -59,7 +65,7 @@ public final class PeerHandshake implements Connection.Listener {
         try {
             PeerMessage message = isRefused ? null : PeerMessage.decode(packet);
             if (isFetching && message instanceof PeerMessage.CharterCopy(byte[] charter)) {
-                newerCharter.accept(charter);
+                map.offered(charter);
                 connection.close();
             } else if (!isFetching && message instanceof PeerMessage.Hello hello) {
                 greet(hello);
@@ -85,6 +91,9 @@ public final class PeerHandshake implements Connection.Listener {
         Member member = charter.map().named(name);
         if (objection != null) {
             refuse(objection);
+        } else if (isForgotten(hello, charter)) {
+            isRefused = true;
+            map.keep(hello.testimony().orElseThrow(), () -> refuseStranger(hello, charter));
         } else if (member != null && understand(hello, charter)) {
             meet(member, hello);
         } else if (charter.map().hasRemoved(name)) {
@@ -103,12 +112,22 @@ public final class PeerHandshake implements Connection.Listener {
             refuse("the cluster is at version %d, but %s is at version %d and its release has %s"
                     .formatted(charter.clusterVersion(), name, hello.clusterVersion(), hello.versions()));
         } else {
-            if (hello.charterVersion() > 1 && charter.hasSkipped()) {
-                // Only members dial, so a version that was lost had added it. This one tells it so.
-                connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
-            }
-            refuse(Labels.printable(name) + " is not in the cluster's map: run `vatline nodes add`");
+            refuseStranger(hello, charter);
         }
+    }
+
+    /** Whether the map has gone on without the change that gave a witness its number. Its name may have been added again. */
+    private boolean isForgotten(PeerMessage.Hello hello, Charter charter) {
+        return hello.charterVersion() < charter.version()
+                && hello.testimony().filter(said -> !charter.lists(said.node(), name)).isPresent();
+    }
+
+    private void refuseStranger(PeerMessage.Hello hello, Charter charter) {
+        if (isForgotten(hello, charter) || (hello.charterVersion() > 1 && charter.hasSkipped())) {
+            // Only members dial, so a version that was lost had added it. This one tells it so.
+            connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
+        }
+        refuse(Labels.printable(name) + " is not in the cluster's map: run `vatline nodes add`");
     }
 
     private static boolean understand(PeerMessage.Hello hello, Charter charter) {
@@ -160,7 +179,7 @@ public final class PeerHandshake implements Connection.Listener {
 
     private void admit(Member member, PeerMessage.Hello hello) {
         timer.cancel();
-        peersVersion.accept(hello.charterVersion());
+        map.peerHas(hello.charterVersion());
         Channels owner = hello.lane() == Lane.CONTROL ? control : channels.get(hello.loop() % channels.size());
         connection.send(owner.here().encode());
         if (hello.charterVersion() > self.charter().version()) {

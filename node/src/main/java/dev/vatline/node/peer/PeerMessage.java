@@ -43,6 +43,7 @@ public sealed interface PeerMessage {
      * @param meant the number of the process that the packets behind this one are for, if the sender knows of one
      * @param versions those that the sender reads
      * @param clusterVersion the one that it writes
+     * @param testimony in case the map has forgotten the sender, which can then say nothing more
      */
     record Hello(
             int version,
@@ -55,7 +56,8 @@ public sealed interface PeerMessage {
             Incarnation sender,
             long meant,
             Versions versions,
-            int clusterVersion)
+            int clusterVersion,
+            Optional<Testimony> testimony)
             implements OfLine {
         /** From this release, at its oldest version. */
         public Hello(
@@ -79,7 +81,8 @@ public sealed interface PeerMessage {
                     sender,
                     meant,
                     Versions.OF_RELEASE,
-                    Versions.OF_RELEASE.oldest());
+                    Versions.OF_RELEASE.oldest(),
+Optional.empty());
         }
     }
 
@@ -243,6 +246,7 @@ public sealed interface PeerMessage {
      * @param begun a bit for each kernel that the sender knows to have begun
      * @param filled a bit for each kernel whose replica there is not empty
      * @param needsProof whether the answer should wait until a majority of the keepers is behind it
+     * @param hearsay what the sender has heard from nodes that the map has forgotten
      */
     record CheckIn(
             List<Progress> led,
@@ -253,7 +257,9 @@ public sealed interface PeerMessage {
             DiskReport disk,
             int roomForKernels,
             Optional<Long> folder,
-            Optional<Boolean> isPosting)
+            Optional<Boolean> isPosting,
+Optional<Testimony> testimony,
+Optional<List<Testimony>> hearsay)
             implements OfMap {}
 
     /**
@@ -261,6 +267,7 @@ public sealed interface PeerMessage {
      *
      * @param begun a bit for each kernel that has begun
      * @param held what it remembers of the kernels that the receiver holds
+     * @param register the only keeper's, if that lists the receiver as a witness
      */
     record Counted(
             long charterVersion,
@@ -269,7 +276,8 @@ public sealed interface PeerMessage {
             boolean hasAllKeepers,
             byte[] begun,
             List<Progress> held,
-            Optional<Boolean> isFolderAccepted)
+            Optional<Boolean> isFolderAccepted,
+Optional<Long> register)
             implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */

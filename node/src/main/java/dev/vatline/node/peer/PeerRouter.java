@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import java.util.Optional;
 import dev.vatline.kernel.Output;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -164,6 +165,11 @@ public final class PeerRouter implements Channels.Events {
     /** The process that has a node's name, or {@link Incarnation#UNKNOWN}. */
     public long processOf(int node) {
         return channels.incarnations.of(node);
+    }
+
+    /** Sets what the hellos of every loop say that this node has witnessed. */
+    public void testify(Optional<Testimony> testimony) {
+        channels.incarnations.testify(testimony);
     }
 
     /** Tells every connected node of a new leader here. */

@@ -24,6 +24,20 @@ public record Progress(int kernel, Kind kind, int term, long index) {
                 || (index > other.index && !Replica.isOverrideBetween(term, other.term));
     }
 
+    /** Of a history that its kernel has left. That may have used the same terms and entries again, so only an override gets further. */
+    public Progress outOfReach() {
+        return new Progress(kernel, kind, term, Long.MAX_VALUE);
+    }
+
+    public boolean isOutOfReach() {
+        return index == Long.MAX_VALUE;
+    }
+
+    /** What a witness is told. It must not go on repeating a verdict on one folder once the right one is back. */
+    public Progress echo() {
+        return new Progress(kernel, Kind.ECHOED, term, isOutOfReach() ? 0 : index);
+    }
+
     public Progress as(Kind other) {
         return new Progress(kernel, other, term, index);
     }

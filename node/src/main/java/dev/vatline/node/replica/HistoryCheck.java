@@ -175,26 +175,13 @@ final class HistoryCheck {
                 || (known.term() == term
                         ? known.index() <= commitIndex
                         : known.term() < term && known.index() < firstIndex)) {
-            return behindStranger();
-        }
-        return new Loss(
-                "the map remembers entry %d in term %d, and term %d began at entry %d"
-                        .formatted(known.index(), known.term(), term, firstIndex),
-                false,
-                Math.max(term, known.term()));
-    }
-
-    /** The kernel may have served since, and used the same terms and entries again, so those prove nothing. */
-    private @Nullable Loss behindStranger() {
-        Progress seen = pasts.seenByStranger(kernel);
-        if (seen == null || Replica.isOverrideBetween(seen.term(), term)) {
             return null;
         }
         return new Loss(
-                "its folder is from before a node joined that remembers entry %d in term %d, so what it has answered from that folder may be wrong"
-                        .formatted(seen.index(), seen.term()),
+                known.isOutOfReach() ? "it has run on a folder from before a node joined that remembers its later commits, so what it has answered since may be wrong" : "the map remembers entry %d in term %d, and term %d began at entry %d"
+                        .formatted(known.index(), known.term(), term, firstIndex),
                 false,
-                Math.max(term, seen.term()));
+                Math.max(term, known.term()));
     }
 
     private void report(long commitIndex) {

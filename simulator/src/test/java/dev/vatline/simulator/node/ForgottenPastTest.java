@@ -40,6 +40,7 @@ class ForgottenPastTest {
 
     private World world;
     private int clients;
+    private Map<SimulatedNode, Image> grown;
 
     @ParameterizedTest(name = "{0} replicas")
     @ValueSource(ints = {3, 1})
@@ -303,9 +304,44 @@ class ForgottenPastTest {
     }
 
     @Test
-    @ExpectedToFail(value = "version 4 records no folders", withExceptions = AssertionError.class)
     void norByOneAtVersionFour() {
         var _ = goBackBesideAnEmptyWitness(4);
+        assertNeverServes(0);
+    }
+
+    @Test
+    void atVersionFourADiskThatIsReplacedWhileTheKeeperServesNeedsNoCommand() {
+        startInTheEast(2, 4);
+        wipe(List.of(world.node("east-1")));
+        world.run(A_WHILE);
+
+        assertServesAfterAnOutage();
+    }
+
+    @Test
+    void oneThatIsReplacedDuringAnOutageNeedsOneOverride() {
+        startInTheEast(2, 4);
+        world.losePower();
+        world.node("east-1").destroy();
+        putBack(Map.of());
+        override(0, "east");
+        world.run(A_WHILE);
+
+        assertServesAfterAnOutage();
+    }
+
+    @Test
+    @ExpectedToFail(value = "that is just how the node would first start", withExceptions = AssertionError.class)
+    void norByAnEmptyWitnessThatTheFolderNeverMet() {
+        startInTheEast(1, 5);
+        new Operator(world, "east").amend(new Amendment.Add("east-1", "east", Host.addressOf("east-1")));
+        world.run(A_WHILE);
+        Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
+        SimulatedNode witness = world.startNode("east-1", "east");
+        commitOnTheKeeper(1);
+        witness.destroy();
+        putBack(old);
+
         assertNeverServes(0);
     }
 
@@ -363,9 +399,6 @@ class ForgottenPastTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its map outranks the added nodes', so they are never heard",
-            withExceptions = AssertionError.class)
     void itAlsoStopsIfItsMapHasChangedMeanwhile() {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
@@ -377,20 +410,121 @@ class ForgottenPastTest {
         assertNeverServes(0);
     }
 
+    /** One of them gets its old number, and the other does not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"east-1", "east-2"})
+    void soItDoesIfTheWitnessWasAddedAgain(String name) {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        new Operator(world, "east").amend(new Amendment.Add(name, "east", Host.addressOf(name)));
+
+        world.node(name).restart();
+        world.run(A_WHILE);
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    void soItDoesIfTheWitnessCanTellOnlyAnotherNodeWhichThenRestarts() {
+        startInTheEast(2, 5);
+        growAndGoBack();
+        world.node("east-1").restart();
+        commitOnTheKeeper(40);
+        add("east-4");
+        world.run(A_WHILE);
+        world.node("east-0").crash();
+        world.node("east-2").restart();
+        world.runUntil(() -> !world.node("east-2").isUp());
+
+        world.losePower();
+        List.of("east-0", "east-1", "east-4").forEach(name -> world.node(name).restart());
+
+        assertNeverServes(0);
+    }
+
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(ints = {0, 2, 5, 10, 20, 50, 100, 200, 400, 800, 1600})
+    void soItDoesIfTheKeeperCrashesAsItHearsOfThem(int millis) {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        SimulatedNode keeper = world.node("east-0");
+        world.heal();
+        world.runUntil(() -> keeper.charter().map().nodes().size() > 1);
+        world.run(Duration.ofMillis(millis));
+
+        keeper.crash();
+        putBack(Map.of());
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    void soDoesAFolderThatAnEarlierReleaseWrote() {
+        startInTheEast(1, 4);
+        world.node("east-0").crash();
+        world.node("east-0").disk().storage().disk().delete("witnesses");
+        world.node("east-0").disk().storage().disk().sync();
+        growAndGoBack();
+        commitOnTheKeeper(40);
+
+        putBack(Map.of());
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    void itStopsEachTimeAndTheLatestFolderThenServes() {
+        goBackToBeforeTheClusterGrew();
+        Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
+        for (int round = 0; round < 2; round++) {
+            putBack(old);
+            assertThat(problems()).anyMatch(problem -> problem.matches("kernel 0 .*before a node joined.*"));
+        }
+
+        putBack(grown);
+
+        assertThat(serves(0)).isTrue();
+    }
+
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(ints = {0, 5, 50, 250, 500, 505, 510, 520, 1000, 4000})
+    void aPowerCutAsTheClusterGrowsStopsNothing(int millis) {
+        startInTheEast(1, 5);
+        add("east-1");
+        world.run(Duration.ofMillis(millis));
+
+        assertServesAfterAnOutage();
+    }
+
+    private void assertServesAfterAnOutage() {
+        world.losePower();
+        putBack(Map.of());
+        assertThat(serves(0)).isTrue();
+    }
+
+    private void add(String name) {
+        world.startNode(name, "east");
+        new Operator(world, "east").amend(new Amendment.Add(name, "east", Host.addressOf(name)));
+    }
+
     private void goBackToBeforeTheClusterGrew() {
         startInTheEast(1, 5);
+        growAndGoBack();
+    }
+
+    /** Leaves only the keeper up, and every founder on its folder from before. */
+    private void growAndGoBack() {
         SimulatedNode keeper = world.node("east-0");
         keeper.crash();
-        Image old = keeper.saveDisk();
+        Map<SimulatedNode, Image> old = saveDisks(world.nodes());
         keeper.restart();
         world.run(A_WHILE);
-        for (String name : List.of("east-1", "east-2")) {
-            world.startNode(name, "east");
-            new Operator(world, "east").amend(new Amendment.Add(name, "east", Host.addressOf(name)));
-        }
+        add("east-" + old.size());
+        add("east-" + (old.size() + 1));
         commitOnTheKeeper(1);
         world.losePower();
-        keeper.restoreDisk(old);
+        grown = saveDisks(List.of(keeper));
+        old.forEach(SimulatedNode::restoreDisk);
         keeper.restart();
     }
 

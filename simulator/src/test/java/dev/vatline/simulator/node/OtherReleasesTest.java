@@ -2,6 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -109,7 +110,7 @@ class OtherReleasesTest {
                 process,
                 Incarnation.UNKNOWN,
                 versions,
-                versions.oldest());
+                versions.oldest(), Optional.empty());
         return new Probe(world, "east-0", new Peer.Node("east-1")).send(hello.encode());
     }
 }

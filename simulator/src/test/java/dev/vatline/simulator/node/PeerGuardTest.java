@@ -85,8 +85,7 @@ class PeerGuardTest {
                         false,
                         LoadReport.NONE,
                         DiskReport.NONE,
-                        1,
-                        Optional.empty(),
+1, Optional.empty(), Optional.empty(), Optional.empty(),
                         Optional.empty()),
                 "not a hello");
     }
