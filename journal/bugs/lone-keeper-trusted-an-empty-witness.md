@@ -7,6 +7,6 @@ Found by: an independent test on real nodes.
 **Cause.** Any check-in counted as a witness's word, though what a witness remembers is in its folder.
 
 **Fix.** A node on a [new folder](../folder-ids.md) does not count until that is accepted. So after a replaced disk, a restart of the map's node waits for `nodes accept`.
-A keeper's folder that was written at cluster version 4 has no ids to compare, and the fault remains there.
+Cluster version 4 has [a rule of its own](empty-witness-at-version-four.md).
 
-**Tests.** `ForgottenPastTest.norByAWitnessWhose*` and `aWitnessOnAReplacedDisk*`. `norByOneAtVersionFour` is expected to fail.
+**Tests.** `ForgottenPastTest.norByAWitnessWhose*` and `aWitnessOnAReplacedDisk*`.
