@@ -11,8 +11,7 @@ Found by: a model that read the code.
 A holder that has been heard in the last 0.9 s, and has had no connection since, is challenged like one that is connected. Folding old numbers into a floor was not taken: one process with a clock far ahead would then shut out all its successors.
 
 **Cost.** Eight bytes for each restart of a peer, until this node restarts. A node that was reached only by a diversion is let in up to 0.9 s later after a restart.
-A late packet can still cost one exit if this node has neither been connected to the live process nor heard it for 0.9 s. That looks like any restart, and a real one must shut out the holder for good.
-Telling them apart would take a round trip to every restarted process before it is heard. `TwinsTest.norDoesItIfTheDeadOnesClockWasAhead` shows the exit, and is expected to fail.
+A packet that came later still needed [a second fix](dead-process-displaced-its-successor.md).
 
 **Not a bug.** A node that knows no holder can send its first packets to the wrong twin. Nothing comes of them: the first thing read on that connection is the twin's introduction, so its answers count only if it is given the name.
 An answer that was meant for the other twin is like one that reaches a restarted process late, which the gate allows for.

@@ -242,10 +242,14 @@ public final class Channels {
     }
 
     /** The listener for a connection that another node opened. Any loop may call this. */
-    Connection.Listener accept(Connection connection, int node, PeerMessage.Hello hello) {
+    Connection.Listener accept(Connection connection, int node, PeerMessage.Hello hello, List<byte[]> earlyPackets) {
         PeerConnection line = new PeerConnection(this, node, hello.lane(), false, _ -> connection);
         line.bind(hello.sender().number());
-        loop.execute(() -> adopt(line, new Origin(node, hello.lane(), hello.loop())));
+        line.setEarlyPackets(earlyPackets);
+        loop.execute(() -> {
+            adopt(line, new Origin(node, hello.lane(), hello.loop()));
+            line.readEarlyPackets();
+        });
         return line;
     }
 

@@ -26,6 +26,9 @@ final class Diversions {
     /** A starved node can answer the wrong echo first, so a shorter diversion is no news. */
     private static final int NOTEWORTHY_TICKS = 50;
 
+    /** An answer repeats its question's loop in every release. From here up, that is no loop but a challenge. */
+    private static final int FIRST_CHALLENGE = 1 << 30;
+
     /** The first sender of a message that took a diversion. Answers go back the same way. */
     private record Diverted(PeerMessage.Diversion way, long own, PeerConnection middle) implements Sender {
         @Override
@@ -186,7 +189,7 @@ final class Diversions {
             return;
         }
         PeerMessage message = PeerMessage.decode(diversion.message());
-        if (!isBetweenCurrentProcesses(diversion, message)) {
+        if (!isBetweenCurrentProcesses(line, diversion, message)) {
             return;
         }
         Way way = new Way(diversion.from(), line.lane);
@@ -213,10 +216,27 @@ final class Diversions {
     }
 
     /** Any process answers an echo, since that is how its sender hears of a restart while the direct path is cut. */
-    private boolean isBetweenCurrentProcesses(PeerMessage.Diversion diversion, PeerMessage message) {
+    private boolean isBetweenCurrentProcesses(PeerConnection line, PeerMessage.Diversion diversion, PeerMessage message) {
         Incarnations incarnations = channels.incarnations;
-        return incarnations.meet(diversion.from(), diversion.sender(), channels.loop.steadyMillis()) == null
-                && (incarnations.isOwn(diversion.meant()) || message instanceof PeerMessage.Echo);
+        long holder = incarnations.of(diversion.from());
+        int challenge = FIRST_CHALLENGE + Math.floorMod(holder, FIRST_CHALLENGE);
+        long outlived = diversion.loop() == challenge ? holder : Incarnation.UNKNOWN;
+        String objection = incarnations.meet(diversion.from(), diversion.sender(), outlived, channels.loop.steadyMillis());
+        if (Incarnations.UNPROVEN.equals(objection)) {
+            if (diversion.loop() < FIRST_CHALLENGE) {
+                echoBack(line, diversion, challenge, false);
+            }
+            // Each may be challenging the other.
+            if (message.equals(new PeerMessage.Echo(false))) {
+                echoBack(line, diversion, diversion.loop(), true);
+            }
+        }
+        return objection == null && (incarnations.isOwn(diversion.meant()) || message instanceof PeerMessage.Echo);
+    }
+
+    private void echoBack(PeerConnection line, PeerMessage.Diversion way, int loop, boolean isAnswer) {
+        line.reply(new PeerMessage.Diversion(
+                way.to(), way.from(), loop, channels.incarnations.own(), way.sender(), new PeerMessage.Echo(isAnswer).encode()));
     }
 
     private void tick() {

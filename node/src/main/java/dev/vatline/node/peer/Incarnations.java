@@ -20,12 +20,15 @@ import org.slf4j.LoggerFactory;
 /**
  * The one process that this node talks to under each name. Two that share a name would each have that node's vote.
  *
- * <p>The process that is connected keeps the name if it answers a challenge. Otherwise the newcomer gets it, and so has to pass
- * the gate. The loser is <em>displaced</em>: it is never heard again, and exits when it learns that. Nodes tell each other
+ * <p>The process that is connected keeps the name if it answers a challenge. Otherwise the newcomer gets it, once it has shown that it
+ * still ran after this node had met the other, and so has to pass the gate. The loser is <em>displaced</em>: it is never heard again, and exits when it learns that. Nodes tell each other
  * whom they have displaced as they connect, so one that restarts knows again before it passes the gate. Any loop may use this.
  */
 public final class Incarnations {
     private static final Logger LOG = LoggerFactory.getLogger(Incarnations.class);
+
+    /** The objection to a process that may have died before the holder started. An answer to a fresh question ends it. */
+    static final String UNPROVEN = "it has yet to show that it still runs";
 
     /** A process that takes longer to answer a challenge would have lost its leaderships anyway. */
     private static final long CHALLENGE_MILLIS = 900;
@@ -109,14 +112,18 @@ public final class Incarnations {
         return new Incarnation(own, marks.own(), displaced);
     }
 
-    /** Returns why nothing may pass between this node and that process, or null if it has its node's name now. */
-    synchronized @Nullable String meet(int node, Incarnation other, long nowMillis) {
+    /**
+     * Returns why nothing may pass between this node and that process, or null if it has its node's name now.
+     *
+     * @param outlived the process that had the name when this node asked something that the other has answered
+     */
+    synchronized @Nullable String meet(int node, Incarnation other, long outlived, long nowMillis) {
         String objection = marks.objectionTo(node, other.restoreMark());
         if (objection != null) {
             return self.nameOf(node) + objection;
         }
         // A process that has been displaced, or will be, may think the same of its rival.
-        objection = meet(node, other.number(), nowMillis);
+        objection = meet(node, other.number(), outlived, nowMillis);
         if (objection == null) {
             other.displaced().forEach(each -> learn(node, each));
         }
@@ -124,7 +131,7 @@ public final class Incarnations {
     }
 
     /** The same for a process that is known only by its number. */
-    synchronized @Nullable String meet(int node, long number, long nowMillis) {
+    synchronized @Nullable String meet(int node, long number, long outlived, long nowMillis) {
         Name name = name(node);
         if (name.displaced.contains(number)) {
             name.displaced.recall(number);
@@ -144,6 +151,9 @@ public final class Incarnations {
             }
         }
         if (name.holder != number) {
+            if (name.holder != Incarnation.UNKNOWN && name.holder != outlived) {
+                return UNPROVEN;
+            }
             displace(name, name.holder);
             name.holder = number;
         }

@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import java.util.List;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Labels;
@@ -30,6 +31,12 @@ final class PeerConnection implements Connection.Listener, Sender {
     private final int node;
     private final Connection connection;
 
+    /** The process that had the node's name as this was dialled. Whichever answers was still running then. */
+    private final long dialledProcess;
+
+    /** What came behind a hello while that was being checked. */
+    private List<byte[]> earlyPackets = List.of();
+
     /** Set by any loop, once the process at the other end has lost its name. */
     private volatile boolean isShut;
 
@@ -54,6 +61,7 @@ final class PeerConnection implements Connection.Listener, Sender {
         this.isDialled = isDialled;
         isAnswered = !isDialled;
         openedMillis = channels.loop.steadyMillis();
+        dialledProcess = isDialled ? channels.incarnations.of(node) : Incarnation.UNKNOWN;
         connection = open.apply(this);
         if (lane == Lane.REPLICATION) {
             connection.markUrgent();
@@ -183,8 +191,22 @@ final class PeerConnection implements Connection.Listener, Sender {
         closed(connection, reason);
     }
 
+    /** Only before it is given to its loop. */
+    void setEarlyPackets(List<byte[]> packets) {
+        earlyPackets = packets;
+    }
+
+    void readEarlyPackets() {
+        if (!earlyPackets.isEmpty()) {
+            List<byte[]> packets = earlyPackets;
+            earlyPackets = List.of();
+            packets.forEach(packet -> received(connection, packet));
+        }
+    }
+
     @Override
     public void received(Connection from, byte[] packet) {
+        readEarlyPackets();
         if (isClosed || isShut) {
             return;
         }
@@ -269,7 +291,7 @@ final class PeerConnection implements Connection.Listener, Sender {
     private void meet(Incarnation other) {
         Incarnations incarnations = channels.incarnations;
         incarnations.heardFrom(node, other);
-        String objection = incarnations.meet(node, other, channels.loop.steadyMillis());
+        String objection = incarnations.meet(node, other, dialledProcess, channels.loop.steadyMillis());
         if (objection == null) {
             bind(other.number());
         } else {

@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import java.util.ArrayList;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.charter.Charter;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Reads the hello of a node whose certificate was accepted, and decides whether it belongs here. */
 public final class PeerHandshake implements Connection.Listener {
     private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+    /** Past this, what comes before an echo is dropped. Links and logs both send again. */
+    private static final long MOST_EARLY_BYTES = 1 << 20;
+
+    /** A hello that would displace a process, and so counts only once its sender has echoed that one's number. */
+    private record Claim(PeerMessage.Hello hello, long holder) {}
 
     /** Takes what a hello shows of the cluster's map and past, on the loop that accepts. */
     public interface Listener {
@@ -35,6 +42,10 @@ public final class PeerHandshake implements Connection.Listener {
     private final Listener map;
     private final Consumer<String> complain;
     private final Loop.Timer timer;
+    private final List<byte[]> earlyPackets = new ArrayList<>();
+    private long earlyBytes;
+    private @Nullable Claim claim;
+    private long outlived = Incarnation.UNKNOWN;
     private boolean isFetching;
     private boolean isRefused;
 
@@ -64,7 +75,9 @@ this.map = map;
     public void received(Connection from, byte[] packet) {
         try {
             PeerMessage message = isRefused ? null : PeerMessage.decode(packet);
-            if (isFetching && message instanceof PeerMessage.CharterCopy(byte[] charter)) {
+            if (claim != null && message != null) {
+                awaitEcho(claim, message, packet);
+            } else if (isFetching && message instanceof PeerMessage.CharterCopy(byte[] charter)) {
                 map.offered(charter);
                 connection.close();
             } else if (!isFetching && message instanceof PeerMessage.Hello hello) {
@@ -83,6 +96,17 @@ this.map = map;
     @Override
     public void closed(Connection from, String reason) {
         timer.cancel();
+    }
+
+    private void awaitEcho(Claim waiting, PeerMessage message, byte[] packet) {
+        if (message.equals(new PeerMessage.Challenge(waiting.holder, true))) {
+            claim = null;
+            outlived = waiting.holder;
+            greet(waiting.hello);
+        } else if (earlyBytes < MOST_EARLY_BYTES) {
+            earlyBytes += packet.length;
+            earlyPackets.add(packet);
+        }
     }
 
     private void greet(PeerMessage.Hello hello) {
@@ -163,7 +187,12 @@ this.map = map;
         Incarnations incarnations = control.incarnations;
         incarnations.heardFrom(member.id(), hello.sender());
         String objection = incarnations.meet(
-                member.id(), hello.sender(), channels.getFirst().loop.steadyMillis());
+                member.id(), hello.sender(), outlived, channels.getFirst().loop.steadyMillis());
+        if (Incarnations.UNPROVEN.equals(objection)) {
+            claim = new Claim(hello, incarnations.of(member.id()));
+            connection.send(new PeerMessage.Challenge(claim.holder, false).encode());
+            return;
+        }
         connection.send(new PeerMessage.Introduction(incarnations.introductionTo(member.id())).encode());
         if (objection != null) {
             refuse(objection);
@@ -185,7 +214,8 @@ this.map = map;
         if (hello.charterVersion() > self.charter().version()) {
             connection.send(new PeerMessage.Ping().encode());
         }
-        connection.moveTo(owner.loop, owner.accept(connection, member.id(), hello));
+        connection.moveTo(owner.loop, owner.accept(connection, member.id(), hello, List.copyOf(earlyPackets)));
+earlyPackets.clear();
     }
 
     private void refuse(String reason) {

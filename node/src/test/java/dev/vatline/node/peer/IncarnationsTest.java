@@ -57,29 +57,44 @@ class IncarnationsTest {
     /** The clock was set back between the two, so the dead one has the higher number. */
     @Test
     void aLatePacketOfADeadProcessDoesNotDisplaceOneThatHasJustBeenHeard() {
-        assertThat(incarnations.meet(0, 5, 0)).isNull();
+        assertThat(meet(5, 0)).isNull();
 
-        assertThat(incarnations.meet(0, 9, 1)).isNotNull();
-        assertThat(incarnations.meet(0, 5, 2)).isNull();
+        assertThat(meet(9, 1)).isNotNull();
+        assertThat(meet(5, 2)).isNull();
     }
 
     @Test
     void aSuccessorThatComesAtOnceIsLetInWhenTheHolderStaysSilent() {
-        assertThat(incarnations.meet(0, 5, 0)).isNull();
-        assertThat(incarnations.meet(0, 9, 0)).isNotNull();
+        assertThat(meet(5, 0)).isNull();
+        assertThat(meet(9, 0)).isNotNull();
 
-        assertThat(incarnations.meet(0, 9, 1_000)).isNull();
-        assertThat(incarnations.meet(0, 5, 1_000)).isNotNull();
-        assertThat(incarnations.meet(0, 5, 2_000)).isNotNull();
+        assertThat(meet(9, 1_000)).isNull();
+        assertThat(meet(5, 1_000)).isNotNull();
+        assertThat(meet(5, 2_000)).isNotNull();
+    }
+
+    @Test
+    void onlyAnAnswerFromAfterTheHolderWasMetDisplacesIt() {
+        assertThat(meet(3, 0)).isNull();
+        assertThat(meet(5, 1_000)).isNull();
+
+        assertThat(incarnations.meet(0, 9, Incarnation.UNKNOWN, 5_000)).isEqualTo(Incarnations.UNPROVEN);
+        assertThat(incarnations.meet(0, 9, 3, 6_000)).isEqualTo(Incarnations.UNPROVEN);
+        assertThat(incarnations.of(0)).isEqualTo(5);
+    }
+
+    /** Meets a process that has just answered. */
+    private String meet(long number, long nowMillis) {
+        return incarnations.meet(0, number, incarnations.of(0), nowMillis);
     }
 
     private void assertTheFirstStaysOutAfter(int successors) {
         for (long number = 1; number <= 1 + successors; number++) {
-            assertThat(incarnations.meet(0, number, number * 1_000)).isNull();
+            assertThat(meet(number, number * 1_000)).isNull();
         }
 
         long laterMillis = (2 + successors) * 1_000L;
-        assertThat(incarnations.meet(0, 1, laterMillis)).isNotNull();
-        assertThat(incarnations.meet(0, 1, laterMillis + 1_000)).isNotNull();
+        assertThat(meet(1, laterMillis)).isNotNull();
+        assertThat(meet(1, laterMillis + 1_000)).isNotNull();
     }
 }

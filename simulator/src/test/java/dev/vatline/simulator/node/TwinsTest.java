@@ -2,6 +2,9 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.peer.PeerMessage;
+import java.util.HashSet;
+import java.util.Set;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -10,7 +13,6 @@ import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two processes run under one node's name, as when a machine is rebuilt while the old one is only thought to be dead. */
 class TwinsTest {
@@ -66,9 +68,28 @@ class TwinsTest {
     }
 
     @Test
-    @ExpectedToFail("a hello with a later clock, while the holder has no connection, looks like any restart")
     void norDoesItIfTheDeadOnesClockWasAhead() {
         assertOutlivesALateHello(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aSuccessorThatIsHeardOnlyThroughAThirdNodeGetsTheName() {
+        SimulatedNode restarted = world.node("east-2");
+        world.run(A_WHILE);
+        var _ = world.network().partition(hosts(first), hosts(restarted));
+        restarted.crash();
+        restarted.restart();
+        Set<Long> addressed = new HashSet<>();
+        world.network().tap((from, to, packet) -> {
+            if (from == first.host()
+                    && to == world.node("east-1").host()
+                    && PeerMessage.decode(packet) instanceof PeerMessage.Diversion diversion
+                    && !(PeerMessage.decode(diversion.message()) instanceof PeerMessage.Echo)) {
+                addressed.add(diversion.meant());
+            }
+        });
+
+        assertThat(world.runUntil(() -> addressed.contains(restarted.incarnation()), A_WHILE.multipliedBy(3))).isTrue();
     }
 
     /** The hello is seconds on its way, and the successor is paused and has lost its connections when it comes. */
