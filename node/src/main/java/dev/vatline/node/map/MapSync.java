@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.admin.AdminRequest;
 import java.util.stream.Stream;
 import dev.vatline.node.peer.PeerHandshake;
 import dev.vatline.node.peer.Testimony;
@@ -49,6 +50,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
+
+    /** The id of a request whose answer nobody waits for. */
+    private static final long NO_QUESTION = 0;
 
     /** The node's loops. */
     public interface Listener {
@@ -401,7 +405,11 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     @Override
     public void askVersion(int peer) {
         summon(peer);
-        channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
+        // Release 0.4.0 drops a ping that comes through a third node, but gives its version before any answer to a request.
+        PeerMessage question = channels.isDiverted(peer) && self.clusterVersion() < Versions.SECOND
+                ? new PeerMessage.Ask(NO_QUESTION, new AdminRequest.Echo().encode())
+                : new PeerMessage.Ping();
+        channels.send(peer, Lane.LINKS, question, true);
     }
 
     private void tick() {

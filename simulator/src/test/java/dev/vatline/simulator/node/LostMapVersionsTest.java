@@ -2,6 +2,8 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.peer.PeerMessage;
+import java.util.ArrayList;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
@@ -57,7 +59,25 @@ class LostMapVersionsTest {
 
     @Test
     void oneCutLinkHoldsUpNoChangeAfterAnOutage() {
-        world = World.plan().regions("east").nodesPerRegion(4).start();
+        cutOneLinkAfterAnOutage(5);
+
+        issue("later");
+
+        assertThat(hasToken(world.node("east-0"), "later")).isTrue();
+    }
+
+    /** Release 0.4.0 answers a request that comes through a third node, but no ping. */
+    @Test
+    void atVersionFourTheNodeBehindItIsAskedInAWayThatTheLastReleaseAnswers() {
+        List<PeerMessage> diverted = cutOneLinkAfterAnOutage(4);
+
+        assertThat(diverted).hasAtLeastOneElementOfType(PeerMessage.Ask.class);
+        issue("later");
+    }
+
+    /** Returns what the map's leader has sent through third nodes. */
+    private List<PeerMessage> cutOneLinkAfterAnOutage(int version) {
+        world = World.plan().regions("east").nodesPerRegion(4).clusterVersion(version).start();
         operator = new Operator(world, "east");
         world.run(A_WHILE);
         world.losePower();
@@ -70,11 +90,16 @@ class LostMapVersionsTest {
         world.node("east-0").pause();
         world.run(Duration.ofSeconds(3));
         world.node("east-0").resume();
+        List<PeerMessage> diverted = new ArrayList<>();
+        world.network().tap((from, to, packet) -> {
+            if (from == world.node("east-0").host()
+                    && world.nodes().stream().anyMatch(node -> node.host() == to)
+                    && PeerMessage.decode(packet) instanceof PeerMessage.Diversion diversion) {
+                diverted.add(PeerMessage.decode(diversion.message()));
+            }
+        });
         world.run(A_WHILE.multipliedBy(4));
-
-        issue("later");
-
-        assertThat(hasToken(world.node("east-0"), "later")).isTrue();
+        return diverted;
     }
 
     @ParameterizedTest(name = "{0}, {1} lost")
