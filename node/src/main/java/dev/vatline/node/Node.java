@@ -412,6 +412,11 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public void raise(int clusterVersion) {
+            administer(new AdminRequest.Amend(new Amendment.Raise(clusterVersion)), _ -> {});
+        }
+
+        @Override
         public void forgotten(String reason) {
             control.incarnations().oust(reason);
         }

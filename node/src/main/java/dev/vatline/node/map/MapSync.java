@@ -79,6 +79,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
         void shed(ShedOrder order);
 
+        /** Asks for the cluster's version to be raised. */
+        void raise(int clusterVersion);
+
         /** The cluster has gone on without the version that added this node, which must end. */
         void forgotten(String reason);
     }
@@ -95,6 +98,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private final KernelPasts pasts;
     private final OwnFolder folder;
     private final WitnessRegister register;
+    private final LostRaise lostRaise;
     private final PeerRouter peers;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
     private LoadReport load = LoadReport.NONE;
@@ -134,6 +138,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         routes = peers.routes();
         heardMillis = loop.steadyMillis();
         this.peers = peers;
+        lostRaise = new LostRaise(loop, storage, self);
         register = new WitnessRegister(loop, storage, self, pasts.hasAnyBegun(), random);
         peers.testify(register.testify(pasts.echoes()));
         byte[] saved = storage.load(Charter.FILE);
@@ -431,6 +436,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             }
             unansweredCheckIns++;
             folder.saveIfNew();
+            lostRaise.askIfDue(loop.steadyMillis(), listener::raise);
             measureAndCheckIn();
         }
     }
@@ -538,6 +544,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                             .formatted(self.name()));
             return;
         }
+        if (charter.clusterVersion() < self.clusterVersion()) {
+            lostRaise.remember(this::save);
+        }
         recent.add(self.charter(), charter);
         self.adopt(charter);
         self.setKnowsTokens(true);
@@ -553,7 +562,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     private void save() {
         Charter charter = self.charter();
-        if (isSaving || !self.knowsTokens() || (hasRoomyFile && charter.version() == self.savedVersion())) {
+        if (isSaving || lostRaise.isSaving() || !self.knowsTokens() || (hasRoomyFile && charter.version() == self.savedVersion())) {
             return;
         }
         isSaving = true;

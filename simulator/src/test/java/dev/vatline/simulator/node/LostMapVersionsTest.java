@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The keepers' log has lost versions of the map, which a node that is away still has. */
 class LostMapVersionsTest {
@@ -206,7 +205,6 @@ class LostMapVersionsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the later map wins as a whole", withExceptions = AssertionError.class)
     void aNodeThatHadRaisedItsVersionDoesNotGoBack() {
         start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(4));
         operator.amend(new Amendment.Raise(5));
@@ -217,6 +215,25 @@ class LostMapVersionsTest {
         world.run(A_WHILE);
 
         assertThat(away.charter().clusterVersion()).isEqualTo(5);
+    }
+
+    /** The node that is down may have gone back to the last release. */
+    @Test
+    void theRaiseIsMadeAgainOnlyOnceEveryNodeIsUpAndOutlastsARestart() {
+        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(4));
+        operator.amend(new Amendment.Raise(5));
+        suffer(Loss.THE_ONLY_ONE_OLD);
+        issue("later");
+        world.node("west-1").crash();
+        away.restart();
+        world.run(A_WHILE);
+        assertThat(keepers.getFirst().charter().clusterVersion()).isEqualTo(4);
+
+        world.losePower();
+        world.heal();
+        world.run(A_WHILE);
+
+        assertThat(world.nodes()).allMatch(node -> node.charter().clusterVersion() == 5 && hasToken(node, "later"));
     }
 
     private void start(Loss loss) {
