@@ -127,7 +127,8 @@ public final class Node implements Acceptor {
         self.setDefaultQuota(load::defaultQuotaBytes);
         PeerRouter peers = shards.first().peers;
         var folder = new OwnFolder(firstLoop, machine.storage(), machine.seed());
-        map = new MapSync(firstLoop, self, machine.storage(), pasts, folder, peers, tuning, machine.seed(), new FromMap());
+        map = new MapSync(
+                firstLoop, self, machine.storage(), pasts, folder, peers, tuning, machine.seed(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);

@@ -57,7 +57,9 @@ final class LostRaise {
         if (version > self.clusterVersion() && nowMillis >= askMillis) {
             askMillis = nowMillis + pauseMillis;
             pauseMillis = Math.min(2 * pauseMillis, ASK_AGAIN_MILLIS);
-            LOG.warn("The map has lost its raise to cluster version {}. It is raised again once every node is up and has that version", version);
+            LOG.warn(
+                    "The map has lost its raise to cluster version {}. It is raised again once every node is up and has that version",
+                    version);
             raise.accept(version);
         }
     }

@@ -169,7 +169,10 @@ public final class MapLeader {
     void stopKernels(List<Progress> echoes, Runnable then) {
         catchUp();
         records.add(
-                echoes.stream().filter(echo -> latest.seat(echo.kernel()) != null).map(Progress::outOfReach).toList(),
+                echoes.stream()
+                        .filter(echo -> latest.seat(echo.kernel()) != null)
+                        .map(Progress::outOfReach)
+                        .toList(),
                 new byte[0]);
         leadership.commit(then);
     }
@@ -249,7 +252,8 @@ public final class MapLeader {
                 hasAllKeepers,
                 records.begun(),
                 held,
-                reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty(), register);
+                reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty(),
+                register);
     }
 
     /** Lists vats that a kernel has given to another. */

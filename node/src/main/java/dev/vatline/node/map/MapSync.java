@@ -1,13 +1,10 @@
 package dev.vatline.node.map;
 
-import dev.vatline.node.admin.AdminRequest;
-import java.util.stream.Stream;
-import dev.vatline.node.peer.PeerHandshake;
-import dev.vatline.node.peer.Testimony;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
@@ -19,11 +16,13 @@ import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.migration.Migrations;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerHandshake;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.node.peer.Routes;
 import dev.vatline.node.peer.Sender;
+import dev.vatline.node.peer.Testimony;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -33,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -258,7 +258,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                     boolean hasAllKeepers,
                     byte[] begun,
                     List<Progress> held,
-                    Optional<Boolean> isFolderAccepted, Optional<Long> receipt) -> {
+                    Optional<Boolean> isFolderAccepted,
+                    Optional<Long> receipt) -> {
                 self.setAllKeepersUp(hasAllKeepers);
                 if (term != keepersTerm || unansweredCheckIns > 1) {
                     keepersTerm = term;
@@ -291,7 +292,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
     private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
-        List<Testimony> forgotten = Stream.concat(checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
+        List<Testimony> forgotten = Stream.concat(
+                        checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
                 .filter(register::hasForgotten)
                 .toList();
         for (Testimony said : forgotten) {
@@ -354,7 +356,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                     listener.disk(),
                     tuning.kernels(),
                     folder.id(),
-                    Optional.of(self.isPosting()), register.testify(pasts.echoes()), Optional.of(register.hearsay()));
+                    Optional.of(self.isPosting()),
+                    register.testify(pasts.echoes()),
+                    Optional.of(register.hearsay()));
             List<Integer> keepers = self.charter().keepers().replicas();
             // A lone keeper that has lost its disk does not lead until a report shows that the cluster exists.
             if (!routes.send(Charter.KEEPERS, report, true) && keepers.size() == 1) {
@@ -410,7 +414,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     @Override
     public void askVersion(int peer) {
         summon(peer);
-        // Release 0.4.0 drops a ping that comes through a third node, but gives its version before any answer to a request.
+        // Release 0.4.0 drops a ping that comes through a third node, but gives its version before any answer to a
+        // request.
         PeerMessage question = channels.isDiverted(peer) && self.clusterVersion() < Versions.SECOND
                 ? new PeerMessage.Ask(NO_QUESTION, new AdminRequest.Echo().encode())
                 : new PeerMessage.Ping();
@@ -506,7 +511,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     private void answer(Sender sender, MapLeader keeper, boolean isProven) {
-        sender.reply(keeper.answer(sender.node(), listener.leaderOfMap().term(), isProven, register.receiptFor(sender.node())));
+        sender.reply(keeper.answer(
+                sender.node(), listener.leaderOfMap().term(), isProven, register.receiptFor(sender.node())));
     }
 
     /** Many peers may tell of one version at once, and one copy is enough. */
@@ -562,7 +568,10 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     private void save() {
         Charter charter = self.charter();
-        if (isSaving || lostRaise.isSaving() || !self.knowsTokens() || (hasRoomyFile && charter.version() == self.savedVersion())) {
+        if (isSaving
+                || lostRaise.isSaving()
+                || !self.knowsTokens()
+                || (hasRoomyFile && charter.version() == self.savedVersion())) {
             return;
         }
         isSaving = true;

@@ -2,12 +2,12 @@ package dev.vatline.node.map;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.platform.Loop;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.node.peer.Testimony;
+import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +88,9 @@ final class WitnessRegister {
 
     /** This register's id, once its file lists the folder from which a node has last checked in. */
     Optional<Long> receiptFor(int node) {
-        return Optional.ofNullable(witnessesByNode.get(node)).filter(savedWitnesses::contains).map(_ -> id);
+        return Optional.ofNullable(witnessesByNode.get(node))
+                .filter(savedWitnesses::contains)
+                .map(_ -> id);
     }
 
     void takeReceipt(long register) {

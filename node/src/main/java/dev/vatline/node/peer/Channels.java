@@ -397,7 +397,7 @@ public final class Channels {
                 incarnations.of(member.id()),
                 Versions.OF_RELEASE,
                 charter.clusterVersion(),
-incarnations.testimony());
+                incarnations.testimony());
         PeerConnection line = new PeerConnection(
                 this,
                 member.id(),

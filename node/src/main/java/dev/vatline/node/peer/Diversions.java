@@ -216,12 +216,14 @@ final class Diversions {
     }
 
     /** Any process answers an echo, since that is how its sender hears of a restart while the direct path is cut. */
-    private boolean isBetweenCurrentProcesses(PeerConnection line, PeerMessage.Diversion diversion, PeerMessage message) {
+    private boolean isBetweenCurrentProcesses(
+            PeerConnection line, PeerMessage.Diversion diversion, PeerMessage message) {
         Incarnations incarnations = channels.incarnations;
         long holder = incarnations.of(diversion.from());
         int challenge = FIRST_CHALLENGE + Math.floorMod(holder, FIRST_CHALLENGE);
         long outlived = diversion.loop() == challenge ? holder : Incarnation.UNKNOWN;
-        String objection = incarnations.meet(diversion.from(), diversion.sender(), outlived, channels.loop.steadyMillis());
+        String objection =
+                incarnations.meet(diversion.from(), diversion.sender(), outlived, channels.loop.steadyMillis());
         if (Incarnations.UNPROVEN.equals(objection)) {
             if (diversion.loop() < FIRST_CHALLENGE) {
                 echoBack(line, diversion, challenge, false);
@@ -236,7 +238,12 @@ final class Diversions {
 
     private void echoBack(PeerConnection line, PeerMessage.Diversion way, int loop, boolean isAnswer) {
         line.reply(new PeerMessage.Diversion(
-                way.to(), way.from(), loop, channels.incarnations.own(), way.sender(), new PeerMessage.Echo(isAnswer).encode()));
+                way.to(),
+                way.from(),
+                loop,
+                channels.incarnations.own(),
+                way.sender(),
+                new PeerMessage.Echo(isAnswer).encode()));
     }
 
     private void tick() {

@@ -1,6 +1,5 @@
 package dev.vatline.node.peer;
 
-import java.util.Optional;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Incarnation.Displaced;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;

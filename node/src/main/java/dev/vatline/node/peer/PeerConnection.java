@@ -1,11 +1,11 @@
 package dev.vatline.node.peer;
 
-import java.util.List;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Precedence;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.vatline.node.peer;
 
-import java.util.ArrayList;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.charter.Charter;
@@ -10,6 +9,7 @@ import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,14 +59,14 @@ public final class PeerHandshake implements Connection.Listener {
             Self self,
             List<Channels> channels,
             Channels control,
-Listener map,
+            Listener map,
             Consumer<String> complain) {
         this.connection = connection;
         this.name = name;
         this.self = self;
         this.channels = channels;
         this.control = control;
-this.map = map;
+        this.map = map;
         this.complain = complain;
         timer = channels.getFirst().loop.schedule(PATIENCE_NANOS, connection::close);
     }
@@ -143,7 +143,9 @@ this.map = map;
     /** Whether the map has gone on without the change that gave a witness its number. Its name may have been added again. */
     private boolean isForgotten(PeerMessage.Hello hello, Charter charter) {
         return hello.charterVersion() < charter.version()
-                && hello.testimony().filter(said -> !charter.lists(said.node(), name)).isPresent();
+                && hello.testimony()
+                        .filter(said -> !charter.lists(said.node(), name))
+                        .isPresent();
     }
 
     private void refuseStranger(PeerMessage.Hello hello, Charter charter) {
@@ -215,7 +217,7 @@ this.map = map;
             connection.send(new PeerMessage.Ping().encode());
         }
         connection.moveTo(owner.loop, owner.accept(connection, member.id(), hello, List.copyOf(earlyPackets)));
-earlyPackets.clear();
+        earlyPackets.clear();
     }
 
     private void refuse(String reason) {

@@ -82,7 +82,7 @@ public sealed interface PeerMessage {
                     meant,
                     Versions.OF_RELEASE,
                     Versions.OF_RELEASE.oldest(),
-Optional.empty());
+                    Optional.empty());
         }
     }
 
@@ -258,8 +258,8 @@ Optional.empty());
             int roomForKernels,
             Optional<Long> folder,
             Optional<Boolean> isPosting,
-Optional<Testimony> testimony,
-Optional<List<Testimony>> hearsay)
+            Optional<Testimony> testimony,
+            Optional<List<Testimony>> hearsay)
             implements OfMap {}
 
     /**
@@ -277,7 +277,7 @@ Optional<List<Testimony>> hearsay)
             byte[] begun,
             List<Progress> held,
             Optional<Boolean> isFolderAccepted,
-Optional<Long> register)
+            Optional<Long> register)
             implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */

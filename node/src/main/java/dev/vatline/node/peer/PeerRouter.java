@@ -1,6 +1,5 @@
 package dev.vatline.node.peer;
 
-import java.util.Optional;
 import dev.vatline.kernel.Output;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -10,6 +9,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** Carries one loop's messages to and from other nodes. It handles what is about routes, and hands the rest on. */

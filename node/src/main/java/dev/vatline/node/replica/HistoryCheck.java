@@ -178,8 +178,10 @@ final class HistoryCheck {
             return null;
         }
         return new Loss(
-                known.isOutOfReach() ? "it has run on a folder from before a node joined that remembers its later commits, so what it has answered since may be wrong" : "the map remembers entry %d in term %d, and term %d began at entry %d"
-                        .formatted(known.index(), known.term(), term, firstIndex),
+                known.isOutOfReach()
+                        ? "it has run on a folder from before a node joined that remembers its later commits, so what it has answered since may be wrong"
+                        : "the map remembers entry %d in term %d, and term %d began at entry %d"
+                                .formatted(known.index(), known.term(), term, firstIndex),
                 false,
                 Math.max(term, known.term()));
     }

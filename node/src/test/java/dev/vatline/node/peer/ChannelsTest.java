@@ -102,7 +102,8 @@ class ChannelsTest {
     private Line lineAfterCrossing(int peer, boolean isAnswered) {
         var hello = new PeerMessage.Hello(
                 PeerMessage.VERSION, 0, "test", "b", 1, 0, Lane.LINKS, new Incarnation(7, 0, List.of()), 0);
-        assertThat(incarnations.meet(peer, hello.sender(), Incarnation.UNKNOWN, 0)).isNull();
+        assertThat(incarnations.meet(peer, hello.sender(), Incarnation.UNKNOWN, 0))
+                .isNull();
         CompletableFuture.supplyAsync(
                         () -> {
                             channels.warm(peer, Lane.LINKS);

@@ -2,8 +2,6 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.node.peer.PeerMessage;
-import java.util.ArrayList;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
@@ -12,6 +10,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -21,6 +20,7 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.OverriddenIdsTest.Mint;
 import dev.vatline.simulator.node.OverriddenIdsTest.Press;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,11 @@ class LostMapVersionsTest {
 
     /** Returns what the map's leader has sent through third nodes. */
     private List<PeerMessage> cutOneLinkAfterAnOutage(int version) {
-        world = World.plan().regions("east").nodesPerRegion(4).clusterVersion(version).start();
+        world = World.plan()
+                .regions("east")
+                .nodesPerRegion(4)
+                .clusterVersion(version)
+                .start();
         operator = new Operator(world, "east");
         world.run(A_WHILE);
         world.losePower();

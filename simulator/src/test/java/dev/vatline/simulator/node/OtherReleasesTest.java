@@ -2,7 +2,6 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -17,6 +16,7 @@ import dev.vatline.platform.wire.ToNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What this release says to the hellos of later ones. {@code RollingUpgradeIT} runs it beside a real one. */
@@ -110,7 +110,8 @@ class OtherReleasesTest {
                 process,
                 Incarnation.UNKNOWN,
                 versions,
-                versions.oldest(), Optional.empty());
+                versions.oldest(),
+                Optional.empty());
         return new Probe(world, "east-0", new Peer.Node("east-1")).send(hello.encode());
     }
 }

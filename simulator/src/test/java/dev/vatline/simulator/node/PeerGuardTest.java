@@ -85,7 +85,10 @@ class PeerGuardTest {
                         false,
                         LoadReport.NONE,
                         DiskReport.NONE,
-1, Optional.empty(), Optional.empty(), Optional.empty(),
+                        1,
+                        Optional.empty(),
+                        Optional.empty(),
+                        Optional.empty(),
                         Optional.empty()),
                 "not a hello");
     }

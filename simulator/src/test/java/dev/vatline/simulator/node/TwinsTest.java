@@ -2,16 +2,16 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.node.peer.PeerMessage;
-import java.util.HashSet;
-import java.util.Set;
 import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Two processes run under one node's name, as when a machine is rebuilt while the old one is only thought to be dead. */
@@ -89,7 +89,8 @@ class TwinsTest {
             }
         });
 
-        assertThat(world.runUntil(() -> addressed.contains(restarted.incarnation()), A_WHILE.multipliedBy(3))).isTrue();
+        assertThat(world.runUntil(() -> addressed.contains(restarted.incarnation()), A_WHILE.multipliedBy(3)))
+                .isTrue();
     }
 
     /** The hello is seconds on its way, and the successor is paused and has lost its connections when it comes. */
