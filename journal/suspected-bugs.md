@@ -6,7 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Clocks | While two nodes of five are being drained, two others that sleep together are most of those that stay, and may confirm a stale time. |
 | Old folders | A lone keeper has the word of a node that was added after its folder only in memory, for about one election. A crash just then would let its kernels go on. |
 
 ## Could stop, wait or leak

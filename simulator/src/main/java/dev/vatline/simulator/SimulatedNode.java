@@ -70,6 +70,11 @@ public final class SimulatedNode {
         }
     }
 
+    /** Takes only the first step of that, as a node does while it waits for its posts. It must be up. */
+    public void handOver() {
+        Objects.requireNonNull(node, "the node is down").handOver(() -> {});
+    }
+
     /** Unsynced writes are lost or torn, and its peers hear nothing. */
     public void losePower() {
         note("loses power");

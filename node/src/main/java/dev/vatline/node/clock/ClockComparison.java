@@ -65,6 +65,7 @@ public final class ClockComparison {
     private final Runnable whenKnown;
     private final Confirmations confirmations;
     private final long startedMillis;
+    private final Map<Integer, Long> unansweredSinceMillis = new TreeMap<>();
     private @Nullable ClockPeers chosen;
     private long chosenVersion;
     private @Nullable Round round;
@@ -84,7 +85,7 @@ public final class ClockComparison {
         this.channels = channels;
         this.time = time;
         this.whenKnown = whenKnown;
-        confirmations = new Confirmations(loop, this::peers, this::askWitnesses);
+        confirmations = new Confirmations(loop, this::peers, this::isSilent, this::askWitnesses);
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         startedMillis = loop.elapsedMillis();
@@ -215,11 +216,17 @@ public final class ClockComparison {
         }
     }
 
+    private boolean isSilent(int peer) {
+        return unansweredSinceMillis.getOrDefault(peer, Long.MAX_VALUE) <= loop.elapsedMillis() - ROUND_MILLIS;
+    }
+
     private void ask(int peer) {
+        unansweredSinceMillis.putIfAbsent(peer, loop.elapsedMillis());
         channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis(), confirmations.count()), true);
     }
 
     private void take(int peer, PeerMessage.TellTime answer) {
+        unansweredSinceMillis.remove(peer);
         long nowMillis = loop.elapsedMillis();
         if (nowMillis - answer.askedMillis() > ROUND_MILLIS) {
             return;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,8 +34,8 @@ final class ClockPeers {
     private final Set<Integer> neighbours;
     private final Set<Integer> jury;
 
-    /** The jurors that are not leaving the cluster. A dead node that is being replaced would otherwise count twice. */
-    private final Set<Integer> lastingJury;
+    /** The jurors that are leaving the cluster. */
+    private final Set<Integer> leavers;
 
     private final Map<String, Set<Integer>> jurorsByRegion = new TreeMap<>();
     private final boolean isPioneer;
@@ -72,8 +73,7 @@ final class ClockPeers {
                 others.stream().sorted(Comparator.comparing(Member::place)).toList();
         int jurors = Math.min(others.size(), MOST_JURORS);
         jury = idsOf(IntStream.range(0, jurors).mapToObj(seat -> byPlace.get(seat * others.size() / jurors)));
-        lastingJury =
-                idsOf(others.stream().filter(node -> jury.contains(node.id()) && node.standing() == Standing.ACTIVE));
+        leavers = idsOf(others.stream().filter(node -> jury.contains(node.id()) && node.standing() != Standing.ACTIVE));
         jurorsByRegion.put(own.region(), new TreeSet<>());
         for (int juror : jury) {
             jurorsByRegion
@@ -129,9 +129,11 @@ final class ClockPeers {
         return region.containsAll(peers);
     }
 
-    /** Whether these and this node are most of the cluster, as it is or as it will be. */
-    boolean speakForCluster(Set<Integer> peers) {
-        return areMostOf(jury, peers) || (lastingJury.size() >= LEAST_PEERS && areMostOf(lastingJury, peers));
+    /** Whether these and this node are most of the cluster. A silent leaver is left out, or it would count beside its replacement. */
+    boolean speakForCluster(Set<Integer> peers, IntPredicate isSilent) {
+        Set<Integer> counted = new TreeSet<>(jury);
+        counted.removeIf(juror -> leavers.contains(juror) && isSilent.test(juror));
+        return areMostOf(jury, peers) || (counted.size() >= LEAST_PEERS && areMostOf(counted, peers));
     }
 
     private static boolean areMostOf(Set<Integer> jurors, Set<Integer> peers) {

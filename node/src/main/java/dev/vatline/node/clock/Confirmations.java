@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class Confirmations {
 
     private final Loop loop;
     private final Supplier<ClockPeers> peers;
+    private final IntPredicate isSilent;
     private final Consumer<Set<Integer>> ask;
     private final Queue<Request> waiting = new ArrayDeque<>();
 
@@ -44,7 +46,8 @@ final class Confirmations {
 
     private Loop.@Nullable Timer repeat;
 
-    Confirmations(Loop loop, Supplier<ClockPeers> peers, Consumer<Set<Integer>> ask) {
+    Confirmations(Loop loop, Supplier<ClockPeers> peers, IntPredicate isSilent, Consumer<Set<Integer>> ask) {
+        this.isSilent = isSilent;
         this.loop = loop;
         this.peers = peers;
         this.ask = ask;
@@ -92,7 +95,7 @@ final class Confirmations {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .toList()) {
             agreeing.add(answer.getKey());
-            if (all.speakForCluster(agreeing) || (contested == 0 && all.speakUnopposed(agreeing))) {
+            if (all.speakForCluster(agreeing, isSilent) || (contested == 0 && all.speakUnopposed(agreeing))) {
                 contested = answer.getValue() >= contested ? 0 : contested;
                 if (!all.areNear(agreeing) && all.areNear(all.witnesses())) {
                     // The neighbour that was missing may be back by the next question.

@@ -111,6 +111,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private int lostLeader = Replica.NOBODY;
 
     private String problem = "";
+    private boolean isStopping;
     private boolean isMapRecent;
 
     /** Only an operator knows a new cluster from one whose folders are missing, so this is never saved, and is used once. */
@@ -380,7 +381,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 status.leader() != Replica.NOBODY,
                 isCold(),
                 status.term(),
-                Stream.of(problem, problemOf(status), ahead.problem(), migration == null ? "" : migration.describe())
+                Stream.of(
+                                problem,
+                                problemOf(status),
+                                ahead.problem(),
+                                migration == null ? "" : migration.describe(),
+                                isStopping ? "its node is stopping" : "")
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
@@ -439,6 +445,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     void handOver(Runnable then) {
+        isStopping = true;
         replica.handOver(then);
     }
 

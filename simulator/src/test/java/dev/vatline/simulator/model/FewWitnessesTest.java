@@ -14,6 +14,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -53,6 +54,20 @@ class FewWitnessesTest {
         start(World.plan().nodesPerRegion(10));
 
         world.suspend(world.nodesIn("east").subList(0, 9), TWO_DAYS);
+        Instant woke = world.now();
+
+        assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
+    }
+
+    @Test
+    void twoSleepersOfFiveSeeTheTrueTimeWhileTwoOthersAreDrained() {
+        start(World.plan().regions("east").nodesPerRegion(5));
+        for (String leaver : List.of("east-3", "east-4")) {
+            world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Drain(leaver))))
+                    .expect(AdminReply.Done.class);
+        }
+
+        world.suspend(world.nodesIn("east").subList(0, 2), TWO_DAYS);
         Instant woke = world.now();
 
         assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
