@@ -23,6 +23,7 @@ The list comes from searching the kernel for scans with no limit and for `while`
 | `Continuations.cancel` | The promises of cancelled joins | [One join in a step](bugs/cancelled-joins-filled-a-batch.md), from version 5 |
 | `Transit.collect` | The answers that a waiting message has taken | [Its room](bugs/a-waiting-call-took-a-stream-in-one-step.md), from version 5 |
 | `Gate.postpone` | A turn's further local frames | [One row for 256](bugs/a-turns-local-frames-filled-its-batch.md), from version 5 |
+| `LabelWalk`, `Claims` | A session's labels | [Pages](bugs/a-session-read-all-its-labels.md), from version 5 |
 | `SettledValues` | A stream that a turn sends | The references that it may send. The turn then fails. |
 | `Loops` | The settled promises that an answer leads to | Half as many. A longer ring is not freed. |
 | `Gaps` | Missing stretches, as a leader opens | The senders' `HeavyRuns`, and a window |
@@ -35,4 +36,4 @@ The list comes from searching the kernel for scans with no limit and for `while`
 
 ## What still grows
 
-A named session's labels, which `SessionRows.published` and `Claims` read whole as an incarnation begins or ends (`BacklogsTest.aClientWithManyLabels*` is expected to fail). By reading alone, the lots of `Drops` take 8 bytes in a row for each mention that a turn drops.
+By reading alone, the lots of `Drops` take 8 bytes in a row for each mention that a turn drops.

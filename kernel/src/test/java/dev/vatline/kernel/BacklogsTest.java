@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import java.util.Arrays;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -351,8 +352,8 @@ class BacklogsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a session's labels are read all at once", withExceptions = AssertionError.class)
     void aClientWithManyLabelsComesBack() {
+        script.rig.raiseVersion();
         Caller first = script.caller(1, "worker", true);
         long object = first.export();
         IntStream.range(0, MANY).forEach(label -> first.send(new Act.Publish("label " + label, object)));
@@ -363,6 +364,38 @@ class BacklogsTest {
         script.settle();
 
         assertThat(second.events(Event.Published.class)).hasSize(MANY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"calm", "crash"})
+    void callsOnItsManyObjectsWaitForTheirClaimsAndThenComeOnce(String meanwhile) {
+        script.rig.raiseVersion();
+        int labels = 10_000;
+        long ann = script.vat("caller", 2);
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.delivery.message().references()))));
+        script.on("call", play -> LongStream.of(play.delivery.state().references()).forEach(it -> play.tell(it, "job")));
+        Caller first = script.caller(1, "worker", true);
+        long[] objects = LongStream.generate(first::export).limit(labels).toArray();
+        IntStream.range(0, labels).forEach(i -> first.send(new Act.Publish("label " + i, objects[i])));
+        first.ask(script.find(first, "caller"), "keep", Arrays.copyOfRange(objects, labels - 600, labels));
+        script.settle();
+        withinBudget(1);
+
+        script.rig.clock.after(15, () -> client.tell(ann, "call"));
+        if (meanwhile.equals("crash")) {
+            script.rig.clock.after(25, () -> script.rig.machines.get(1).crash(10));
+        }
+        Caller next = script.caller(1, "worker", true);
+        script.rig.clock.runFor(5000);
+        script.settle();
+        assertThat(next.events(Event.Published.class)).hasSize(labels).doesNotHaveDuplicates();
+        assertThat(next.events(Event.Deliver.class)).isEmpty();
+
+        for (Event.Published each : next.events(Event.Published.class)) {
+            next.send(new Act.Publish(each.label(), each.object()));
+        }
+        script.settle();
+        assertThat(next.events(Event.Deliver.class).stream().map(Event.Deliver::object).toList()).hasSize(600).doesNotHaveDuplicates();
     }
 
     /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */

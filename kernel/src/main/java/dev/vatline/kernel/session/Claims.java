@@ -11,14 +11,10 @@ import java.nio.ByteBuffer;
  * Once one is claimed, it has a row that says how far its calls have been given, until none of those is left.
  */
 public record Claims(Heap heap) {
-    /** Starts again, at the end of an incarnation. */
-    void reset(Session session, long[] published) {
-        forgetProgress(session);
-        for (long object : published) {
-            if (!isUnclaimed(session, object)) {
-                heap.put(session.id, session.id, key(SessionRows.UNCLAIMED, object), Value.EMPTY);
-                session.unclaimedObjects++;
-            }
+    void leaveUnclaimed(Session session, long object) {
+        if (!isUnclaimed(session, object)) {
+            heap.put(session.id, session.id, key(SessionRows.UNCLAIMED, object), Value.EMPTY);
+            session.unclaimedObjects++;
         }
     }
 
@@ -47,13 +43,13 @@ public record Claims(Heap heap) {
         heap.put(session.id, session.id, key(SessionRows.CLAIMED, object), row);
     }
 
-    void forgetProgress(Session session) {
-        if (session.isGoingBack()) {
-            byte[] from = {SessionRows.CLAIMED};
-            byte[] to = {SessionRows.CLAIMED + 1};
-            heap.rows(session.id, from, to, Integer.MAX_VALUE, false)
-                    .forEach(row -> heap.put(session.id, session.id, row.key(), null));
-        }
+    /** Removes a page of the rows of {@link #noteGiven}, and returns whether there may be more. */
+    boolean forgetSomeProgress(Session session) {
+        byte[] from = {SessionRows.CLAIMED};
+        byte[] to = {SessionRows.CLAIMED + 1};
+        var page = heap.rows(session.id, from, to, LabelWalk.PAGE_ROWS, false);
+        page.forEach(row -> heap.put(session.id, session.id, row.key(), null));
+        return page.size() == LabelWalk.PAGE_ROWS;
     }
 
     private static byte[] key(byte kind, long object) {

@@ -42,6 +42,10 @@ final class Leases {
         session.lease = spare.lease;
         session.nextLease = spare.nextLease;
         session.lastSerial = Math.max(spare.lastSerial, spare.lease - 1);
+    }
+
+    /** Tells a new incarnation of its leases. A client takes the first as the sign that it has heard of all its labels. */
+    void announce(Session session) {
         int left = leftOfFirst(session);
         if (left > 0) {
             events.add(session, new Event.Lease(session.lastSerial + 1, left));
@@ -63,7 +67,9 @@ final class Leases {
             return;
         }
         session.nextLease = store.takeSerials(Session.LEASE_SERIALS);
-        events.add(session, new Event.Lease(session.nextLease, Session.LEASE_SERIALS));
+        if (session.labelsFrom == null) {
+            events.add(session, new Event.Lease(session.nextLease, Session.LEASE_SERIALS));
+        }
     }
 
     private static int leftOfFirst(Session session) {

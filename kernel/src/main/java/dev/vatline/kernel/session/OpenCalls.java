@@ -53,7 +53,7 @@ public final class OpenCalls {
     private final Store store;
     private final Vats vats;
     private final Events events;
-    private final Claims claims;
+    final Claims claims;
     private final Failures failures;
     private final Protocol protocol;
     private final long idPrefix;
@@ -94,8 +94,7 @@ public final class OpenCalls {
     }
 
     /** Forgets what an incarnation that has ended was given. */
-    void restart(Session session, long[] published) {
-        claims.reset(session, published);
+    void restart(Session session) {
         session.lastDelivered = Names.NONE;
         session.deliveredCalls = 0;
         session.deliveredBytes = 0;
@@ -203,6 +202,9 @@ public final class OpenCalls {
     }
 
     private boolean hasRoom(Session session) {
+        if (session.labelsFrom != null) {
+            return false;
+        }
         if (!session.hasIncarnation) {
             return session.hasClaims;
         }
@@ -237,8 +239,8 @@ public final class OpenCalls {
             }
             session.goBackFrom = id + 1;
         }
-        if (ids.length < STEP_CALLS || session.goBackFrom > session.lastDelivered) {
-            claims.forgetProgress(session);
+        if ((ids.length < STEP_CALLS || session.goBackFrom > session.lastDelivered)
+                && !claims.forgetSomeProgress(session)) {
             session.goBackFrom = Names.NONE;
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -71,6 +72,9 @@ public final class Session {
     /** Where the search for the calls that were passed over has got to, or none. */
     long goBackFrom = Names.NONE;
 
+    /** The key that its {@link LabelWalk} has got to, if one is under way. That is stored only from version 5 on. */
+    byte @Nullable [] labelsFrom;
+
     /** Whether it had a connection when that was last looked at. */
     public boolean wasConnected;
 
@@ -135,6 +139,9 @@ public final class Session {
                     .name(lastGivenEarlier)
                     .number(openedMillis);
         }
+        if (labelsFrom != null) {
+            out.bytes(labelsFrom);
+        }
     }
 
     public static Session read(Decoder in) {
@@ -165,6 +172,7 @@ public final class Session {
             session.lastGivenEarlier = in.name();
             session.openedMillis = in.number();
         }
+        session.labelsFrom = in.remaining() == 0 ? null : in.bytes();
         return session;
     }
 }

@@ -31,17 +31,17 @@ public record SessionRows(Heap heap, Protocol protocol) {
     static final byte OPEN_SUM = 9;
 
     void publish(Session session, String label, long object) {
-        heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));
+        heap.put(session.id, session.id, labelKey(label), object == Names.NONE ? null : mentioning(object));
     }
 
     /** {@link Names#NONE} if nothing has the label. */
     long labelled(Session session, String label) {
-        Value row = heap.row(session.id, key(LABEL, label));
+        Value row = heap.row(session.id, labelKey(label));
         return row == null ? Names.NONE : row.references()[0];
     }
 
-    List<Event.Published> published(Session session) {
-        return heap.rows(session.id, new byte[] {LABEL}, new byte[] {LABEL + 1}, Integer.MAX_VALUE, false).stream()
+    List<Event.Published> published(Session session, byte[] fromKey, int limit) {
+        return heap.rows(session.id, fromKey, new byte[] {LABEL + 1}, limit, false).stream()
                 .map(row -> new Event.Published(
                         new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8),
                         row.value().references()[0]))
@@ -49,11 +49,8 @@ public record SessionRows(Heap heap, Protocol protocol) {
     }
 
     /** A derived label is only for the references that were given out under it. */
-    List<Event.Published> unusedDerivedLabels(Session session) {
-        return published(session).stream()
-                .filter(each ->
-                        Event.Published.originOf(each.label()) != null && isHeldByOneRow(session, each.object()))
-                .toList();
+    boolean isDerivedAndUnused(Session session, Event.Published label) {
+        return Event.Published.originOf(label.label()) != null && isHeldByOneRow(session, label.object());
     }
 
     private boolean isHeldByOneRow(Session session, long object) {
@@ -78,6 +75,10 @@ public record SessionRows(Heap heap, Protocol protocol) {
 
     static Value mentioning(long name) {
         return new Value(Value.EMPTY.bytes(), new long[] {name});
+    }
+
+    static byte[] labelKey(String label) {
+        return key(LABEL, label);
     }
 
     static byte[] key(byte kind, String text) {

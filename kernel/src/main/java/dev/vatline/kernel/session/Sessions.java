@@ -45,6 +45,7 @@ public final class Sessions {
     final Leases leases;
     final OpenCalls openCalls;
     private final SessionRows rows;
+    private final LabelWalk labels;
     private final IdempotencyKeys keys;
 
     private final Table<Session> sessions;
@@ -69,6 +70,7 @@ public final class Sessions {
         leases = new Leases(store, events);
         this.openCalls = openCalls;
         this.rows = rows;
+        labels = new LabelWalk(vats, rows, openCalls.claims, events, leases);
         this.keys = keys;
 
         partings = new Partings(store, settings, alarms);
@@ -117,14 +119,15 @@ public final class Sessions {
         session.hasIncarnation = true;
         session.incarnation = incarnation;
         session.maker = store.kernel();
-        rows.published(session).forEach(event -> events.add(session, event));
         leases.lend(session, lent);
+        walkLabels(session);
     }
 
     /** Ends the incarnation, and the session too unless it is lasting. */
     void leave(Session session) {
         if (session.isLasting) {
             finish(session);
+            walkLabels(session);
         } else {
             end(session);
         }
@@ -197,7 +200,10 @@ public final class Sessions {
 
     /** Does a step of the session's own work, and returns false if there was none. */
     public boolean step(long id) {
-        if (peek(id).sweepFrom != Names.NONE) {
+        byte[] labelsFrom = peek(id).labelsFrom;
+        if (labelsFrom != null && labels.mayGoOn(peek(id))) {
+            labels.takePage(edit(id), labelsFrom);
+        } else if (peek(id).sweepFrom != Names.NONE) {
             events.sweep(edit(id));
         } else if (openCalls.isBehind(peek(id))) {
             openCalls.catchUp(edit(id));
@@ -322,17 +328,17 @@ public final class Sessions {
         session.savedRequest = 0;
         session.keptNames = 0;
         session.hasClaims = mayGoOn;
-        if (mayGoOn && vats.edit(session.id).inbox.length() == 0) {
-            // A call in the inbox does not count as a reference.
-            for (Event.Published unused : rows.unusedDerivedLabels(session)) {
-                openCalls.claim(session, unused.object());
-                rows.publish(session, unused.label(), Names.NONE);
-            }
-        }
-        List<Event.Published> published = mayGoOn ? rows.published(session) : List.of();
-        openCalls.restart(
-                session, published.stream().mapToLong(Event.Published::object).toArray());
+        session.labelsFrom = null;
+        openCalls.restart(session);
         wake(session);
+    }
+
+    /** Version 4 cannot store where a walk has got to, so there it is done at once. */
+    private void walkLabels(Session session) {
+        labels.start(session);
+        do {
+            labels.takePage(session, Objects.requireNonNull(session.labelsFrom));
+        } while (session.labelsFrom != null && store.version() < Versions.SECOND);
     }
 
     private void end(Session session) {
