@@ -39,7 +39,17 @@ Large tables are estimated from one row in 16, which is poor when rows differ mu
 
 The first version treated a refusal like any failure, and the test's disk filled all the same, after 36 calls. A failed call is kept for a retry, which stores the very bytes that were refused.
 So such a call is not kept: if its caller never looks, only its failure is listed. A one-way call is parked instead.
-So is one that throws in a full vat. Listing it without its message would keep its object going, but would throw away arguments that were confirmed as saved.
+
+A call that throws for its own reasons may use a reserve of half the quota. Past that it is treated as a refused one, if it has a caller to tell. A one-way call has none:
+
+| A one-way call that throws in a full vat | What is wrong with it |
+|---|---|
+| Park it (built, and undone) | Its object can then be neither read nor emptied. The calls behind it take the same disk. |
+| List it without its message | It throws away arguments that were confirmed as saved, and that nobody else has. |
+| Keep it (chosen) | The vat passes its quota, until an operator dismisses the failures. They count, so it can grow in no other way. |
+
+Results cannot be held to a quota either. Take two histories in which a vat saves the promises of 60 calls. In one the results are empty, and in the other each has 16 MiB. No node can tell them apart until the callees have run and committed, and then each result must be kept somewhere, or lost.
+To reserve the largest value for each promise would let a vat with 1 GiB await 64 calls. So results count once they come, and stop the vat's next growth.
 
 Deleting a large table takes steps, and a step is saved. So a full vat may have 1,000 steps of up to 1 KiB.
 

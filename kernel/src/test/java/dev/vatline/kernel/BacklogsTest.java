@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import java.util.Arrays;
 import static dev.vatline.kernel.LongStepsTest.count;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
@@ -18,13 +17,13 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
 class BacklogsTest {
@@ -372,8 +371,13 @@ class BacklogsTest {
         script.rig.raiseVersion();
         int labels = 10_000;
         long ann = script.vat("caller", 2);
-        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.delivery.message().references()))));
-        script.on("call", play -> LongStream.of(play.delivery.state().references()).forEach(it -> play.tell(it, "job")));
+        script.on(
+                "keep",
+                play -> play.act(new Act.Save(
+                        play.self(), value("", play.delivery.message().references()))));
+        script.on(
+                "call",
+                play -> LongStream.of(play.delivery.state().references()).forEach(it -> play.tell(it, "job")));
         Caller first = script.caller(1, "worker", true);
         long[] objects = LongStream.generate(first::export).limit(labels).toArray();
         IntStream.range(0, labels).forEach(i -> first.send(new Act.Publish("label " + i, objects[i])));
@@ -395,7 +399,11 @@ class BacklogsTest {
             next.send(new Act.Publish(each.label(), each.object()));
         }
         script.settle();
-        assertThat(next.events(Event.Deliver.class).stream().map(Event.Deliver::object).toList()).hasSize(600).doesNotHaveDuplicates();
+        assertThat(next.events(Event.Deliver.class).stream()
+                        .map(Event.Deliver::object)
+                        .toList())
+                .hasSize(600)
+                .doesNotHaveDuplicates();
     }
 
     /** Fills a vat's connection behind the promise that this returns, and has many steps wait for room. */

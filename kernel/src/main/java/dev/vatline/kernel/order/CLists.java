@@ -71,6 +71,11 @@ public final class CLists {
         return entry == null ? null : entry.outcome;
     }
 
+    /** Whether the holder has been told a promise's outcome, and its entry has not changed in this batch. */
+    public boolean isSealedAsSettled(long holder, long promise) {
+        return outcome(holder, promise) != null && !entries.hasChanged(holder, promise);
+    }
+
     public @Nullable Entry edit(long holder, long name) {
         return entries.edit(holder, name);
     }

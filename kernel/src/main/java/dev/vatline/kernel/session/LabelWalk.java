@@ -1,8 +1,8 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.session.Event;
-import dev.vatline.base.Names;
 import java.util.Arrays;
 import java.util.List;
 

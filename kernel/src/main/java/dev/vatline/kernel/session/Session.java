@@ -1,11 +1,11 @@
 package dev.vatline.kernel.session;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Span;
+import org.jspecify.annotations.Nullable;
 
 /** What is stored of a client's session, beside its vat. An incarnation is one client process's time in it. */
 public final class Session {

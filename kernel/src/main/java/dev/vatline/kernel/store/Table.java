@@ -268,6 +268,12 @@ public final class Table<V> {
         slot.value = null;
     }
 
+    /** Whether a row has been written or edited since the last flush. */
+    public boolean hasChanged(long major, long minor) {
+        Slot<V> slot = cache.get(major, minor);
+        return slot != null && slot.dirtyIndex != Slot.CLEAN;
+    }
+
     /** The keys that have been written or removed since the last flush. */
     public List<Key> changedKeys() {
         return dirty.stream()

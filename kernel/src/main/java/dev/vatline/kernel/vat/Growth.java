@@ -26,14 +26,16 @@ final class Growth {
     private final Heap heap;
     private final Continuations continuations;
     private final long vat;
+    private final @Nullable UncountedLinks links;
 
     /** For each promise that the turn decides, how many more of the vat's values mention it afterwards. */
     private final Map<Long, Long> addedMentions = new HashMap<>();
 
-    Growth(Heap heap, Continuations continuations, long vat, List<Act> acts) {
+    Growth(Heap heap, Continuations continuations, Vat owner, List<Act> acts) {
         this.heap = heap;
         this.continuations = continuations;
-        this.vat = vat;
+        vat = owner.id;
+        links = owner.links;
         for (Act act : acts) {
             if (act instanceof Act.Resolve resolve) {
                 addedMentions.put(promiseOf(resolve), 0L);
@@ -110,7 +112,8 @@ final class Growth {
     /** A promise that only its waiting steps mention goes once they have run. */
     private void subtractIfLetGo(Act.Resolve resolve) {
         long promise = promiseOf(resolve);
-        if (continuations.lastingMentions(vat, promise) + addedMentions.getOrDefault(promise, 0L) <= 0) {
+        boolean isOnItsWay = links != null && links.leadTo(promise);
+        if (!isOnItsWay && continuations.lastingMentions(vat, promise) + addedMentions.getOrDefault(promise, 0L) <= 0) {
             stateBytes -= mostOf(resolve);
         } else if (resolve.outcome() instanceof Outcome.Data(Value value)) {
             mention(value, 1);
@@ -126,7 +129,7 @@ final class Growth {
     }
 
     /** A promise is named just before its resolver. */
-    private static long promiseOf(Act.Resolve resolve) {
+    static long promiseOf(Act.Resolve resolve) {
         return Names.beside(resolve.resolver(), -1, Names.Kind.PROMISE);
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Surroundings;
@@ -11,7 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a turn that would grow its vat past its quota. It goes by {@link SavedSizes}, which counts rows where they are written. */
-record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continuations, Surroundings surroundings) {
+record QuotaCheck(
+        SavedSizes sizes, Vats vats, Heap heap, Continuations continuations, CLists clists, Surroundings surroundings) {
     /** Deleting much takes steps, so a full vat may still have this many small ones. */
     private static final int FREE_STEPS = 1000;
 
@@ -24,25 +26,50 @@ record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continua
         for (int i = 0; i < acts.size(); i++) {
             mostBytes += Growth.mostOf(acts.get(i));
         }
-        Outcome.Failure refusal = mostBytes == 0 ? null : refusal(vat, mostBytes);
+        Outcome.Failure refusal = mostBytes == 0 ? null : refusal(vat, mostBytes, false);
         if (refusal == null) {
             return null;
         }
-        Growth growth = new Growth(heap, continuations, vat.id, acts);
+        Growth growth = new Growth(heap, continuations, vat, acts);
         growth.stepBytes -= Growth.weigh(endedStep);
         if (isFree(vat, growth)) {
             return null;
         }
-        Growth forced = new Growth(heap, continuations, vat.id, upgrade.get());
+        Growth forced = new Growth(heap, continuations, vat, upgrade.get());
         growth.stateBytes -= Math.max(0, forced.stateBytes);
         growth.stepBytes -= Math.max(0, forced.stepBytes);
         return isFree(vat, growth) ? null : refusal;
     }
 
-    /** Why a vat cannot keep a failed call's message for a retry, or null if it can. Half of its free steps may be such calls. */
-    Outcome.@Nullable Failure checkKeeping(Vat vat, long messageBytes) {
+    /** Follows a turn's effects. */
+    void noteLinks(Vat vat, List<Act> acts) {
+        for (int i = 0; i < acts.size(); i++) {
+            if (acts.get(i) instanceof Act.Resolve resolve && Growth.mostOf(resolve) > 0) {
+                noteLink(vat, resolve);
+            }
+        }
+    }
+
+    private void noteLink(Vat vat, Act.Resolve link) {
+        long promise = Growth.promiseOf(link);
+        UncountedLinks links = vat.links;
+        if (links != null) {
+            links.reviewNowAndThen();
+        }
+        if ((links != null && links.leadTo(promise)) || continuations.lastingMentions(vat.id, promise) > 0) {
+            links = links == null ? new UncountedLinks(clists, continuations, vat) : links;
+            links.add(promise, Growth.mostOf(link), link.outcome().references());
+            vat.links = links;
+        }
+    }
+
+    /**
+     * Whether a vat can keep a failed call for a retry, in case its caller never looks. Such calls may take it past its quota by half,
+     * and half of its free steps may be small ones.
+     */
+    boolean canKeep(Vat vat, long messageBytes) {
         boolean isFree = messageBytes <= Growth.SMALL_BYTES && sizes.continuations(vat.id) < FREE_STEPS / 2;
-        return isFree ? null : refusal(vat, Growth.ITEM_BYTES + messageBytes);
+        return isFree || refusal(vat, Growth.ITEM_BYTES + messageBytes, true) == null;
     }
 
     private boolean isFree(Vat vat, Growth growth) {
@@ -51,8 +78,8 @@ record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continua
         return growth.stateBytes <= 0 && (areStepsFree || growth.stateBytes + growth.stepBytes <= 0);
     }
 
-    private Outcome.@Nullable Failure refusal(Vat vat, long addedBytes) {
-        long savedBytes = sizes.weight(vat.id, Growth.ITEM_BYTES);
+    private Outcome.@Nullable Failure refusal(Vat vat, long addedBytes, boolean mayUseReserve) {
+        long savedBytes = weight(vat);
         long mostBytes = savedBytes + addedBytes;
         // An estimate need not show what is added.
         vat.clearedBytes -= addedBytes;
@@ -69,8 +96,19 @@ record QuotaCheck(SavedSizes sizes, Vats vats, Heap heap, Continuations continua
             vats.startErrand(vat, vat.id);
         }
         quotaBytes = Math.max(quotaBytes, Surroundings.LEAST_QUOTA_BYTES);
-        savedBytes = sizes.weight(vat.id, Growth.ITEM_BYTES);
+        if (vat.links != null && weight(vat) + addedBytes > quotaBytes) {
+            vat.links.review();
+        }
+        savedBytes = weight(vat);
         vat.clearedBytes = Math.min(quotaBytes, savedBytes + Surroundings.LEAST_QUOTA_BYTES);
-        return savedBytes + addedBytes > quotaBytes ? Errors.overQuota(vat.name, savedBytes, quotaBytes) : null;
+        long reserveBytes = mayUseReserve ? quotaBytes / 2 : 0;
+        return savedBytes + addedBytes - reserveBytes > quotaBytes
+                ? Errors.overQuota(vat.name, savedBytes, quotaBytes)
+                : null;
+    }
+
+    /** All that counts toward a vat's quota. */
+    private long weight(Vat vat) {
+        return sizes.weight(vat.id, Growth.ITEM_BYTES) + (vat.links == null ? 0 : vat.links.bytes());
     }
 }

@@ -86,7 +86,7 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
-        quotas = new QuotaCheck(store.savedSizes, effects.vats(), heap, continuations, surroundings);
+        quotas = new QuotaCheck(store.savedSizes, effects.vats(), heap, continuations, protocol.clists, surroundings);
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
@@ -169,6 +169,7 @@ public final class Turns {
     /** Gives effect to a call's turn. */
     void apply(Vat vat, Actor actor, Call call, Turn turn) {
         finish(vat, actor, call, turn);
+        quotas.noteLinks(vat, turn.acts());
         pacing.charge(vat, actor, false);
     }
 
@@ -193,6 +194,7 @@ public final class Turns {
     /** Gives effect to a continuation's turn. */
     void apply(Vat vat, Actor actor, long id, Continuation continuation, Turn turn) {
         finish(vat, actor, id, continuation, turn);
+        quotas.noteLinks(vat, turn.acts());
         pacing.charge(vat, actor, true);
     }
 
@@ -218,6 +220,7 @@ public final class Turns {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
                 && !Errors.isOverQuota(failure, vat.name)
+                && mayKeep(vat, call)
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
@@ -260,8 +263,10 @@ public final class Turns {
         }
     }
 
-    private static boolean isUndone(Turn turn) {
-        return turn.outcome() instanceof Outcome.Failure && turn.acts().isEmpty() && !turn.isParked();
+    /** A call with nobody to tell is always kept, since nothing else could repeat it. */
+    private boolean mayKeep(Vat vat, Call call) {
+        return protocol.replies.stillWanted(call.reply()).equals(Reply.NONE)
+                || quotas.canKeep(vat, call.steps().sizeBytes());
     }
 
     private static boolean savesStep(Turn turn) {
@@ -359,9 +364,6 @@ public final class Turns {
             }
             if (breach == null) {
                 breach = quotas.check(vat, turn.acts(), endedStep, this::upgrade);
-            }
-            if (breach == null && isOneWay && endedStep == null && isUndone(turn)) {
-                breach = quotas.checkKeeping(vat, message.sizeBytes());
             }
             if (breach != null) {
                 return breach;

@@ -50,6 +50,9 @@ public final class Vat {
 
     TimeWaits.@Nullable Cover timeCover;
 
+    @Nullable
+    UncountedLinks links;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;

@@ -10,7 +10,9 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -18,6 +20,7 @@ import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -32,6 +35,8 @@ class FullVatTest {
     private static final int QUOTA_BYTES = 256 << 10;
     private static final int PAGE_BYTES = 50_000;
     private static final int PAGES = 60;
+    private static final int LINE_BYTES = 2000;
+    private static final int LINES = 3000;
 
     interface Archive extends Remote {
         Promise<Void> file(int number, byte[] page);
@@ -41,6 +46,12 @@ class FullVatTest {
         Promise<Void> order(int number, Archive author);
 
         Promise<Void> append(byte[] page);
+
+        Promise<Void> appendLine();
+
+        Promise<List<Promise<Void>>> flood(Archive other);
+
+        void forgetHead();
 
         void reject(byte[] page);
 
@@ -93,6 +104,22 @@ class FullVatTest {
         }
 
         @Override
+        public Promise<Void> appendLine() {
+            return append(new byte[LINE_BYTES]);
+        }
+
+        @Override
+        public Promise<List<Promise<Void>>> flood(Archive other) {
+            return Promise.of(
+                    IntStream.range(0, LINES).mapToObj(_ -> other.appendLine()).toList());
+        }
+
+        @Override
+        public void forgetHead() {
+            head = Promise.of(null);
+        }
+
+        @Override
         public Promise<Void> decline(byte[] page) {
             throw new Refusal("not wanted");
         }
@@ -122,8 +149,17 @@ class FullVatTest {
         }
     }
 
-    private final World world =
-            World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+    private Duration turnTime = Duration.ZERO;
+    private int turns;
+    private final World world = World.plan()
+            .regions("east")
+            .nodesPerRegion(1)
+            .replicas(1)
+            .turnTimes(_ -> {
+                turns++;
+                return turnTime;
+            })
+            .start();
     private final Client client = world.client("east");
     private final Archive archive = create("archive");
 
@@ -151,9 +187,6 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its caller may never look, so the call must be kept",
-            withExceptions = AssertionError.class)
     void keptFailuresStopAtTheQuota() {
         assertStaysNearItsQuota(number -> {
             var _ = archive.decline(page(number));
@@ -161,21 +194,86 @@ class FullVatTest {
     }
 
     @Test
-    void aFailedOneWayCallThatCannotBeKeptWaitsAndIsNotLost() {
+    void failedOneWayCallsAreAllKeptAndHoldNothingUp() {
         limit("archive", QUOTA_BYTES);
+        client.await(archive.file(0, page(0)));
         for (int number = 0; number < PAGES; number++) {
             archive.reject(page(number));
             world.run(Duration.ofSeconds(1));
         }
-        assertThat(world.kernel(0).failures()).hasSize(QUOTA_BYTES / PAGE_BYTES);
-        assertThat(world.kernel(0).parkedTurns()).map(it -> it.failure().type()).containsExactly("OverQuota");
 
-        limit("archive", 0);
-        long[] parked = {world.kernel(0).parkedTurns().getFirst().id()};
-        world.await(world.operator("east")
-                .ask(new AdminRequest.Decide(0, AdminRequest.Decide.Action.RETRY, parked, "", 1)));
+        assertThat(world.kernel(0).parkedTurns()).isEmpty();
+        assertThat(world.kernel(0).failures()).hasSize(PAGES).noneMatch(it -> it.object() == Names.NONE);
+        assertThat(client.await(archive.write(1))).isEqualTo(page(1));
+        client.await(archive.file(0, new byte[0]));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nobody else could repeat such a call, so it must be kept",
+            withExceptions = AssertionError.class)
+    void failedOneWayCallsStopAtTheQuota() {
+        assertStaysNearItsQuota(number -> archive.reject(page(number)));
+    }
+
+    @Test
+    void aFullVatKeepsSomeUnseenFailuresForARetryAndListsThemAll() {
+        limit("archive", QUOTA_BYTES);
+        IntStream.range(0, QUOTA_BYTES / PAGE_BYTES)
+                .forEach(number -> client.await(archive.file(number, page(number))));
+        List<Promise<Void>> unseen = new ArrayList<>();
+        for (int number = 0; number < 10; number++) {
+            unseen.add(archive.decline(page(number)));
+            world.settle();
+        }
+        client.close();
         world.settle();
-        assertThat(world.kernel(0).failures()).hasSize(PAGES);
+
+        List<Unobserved> failures = world.kernel(0).failures();
+        assertThat(failures.stream().mapToLong(Unobserved::times).sum()).isEqualTo(unseen.size());
+        assertThat(failures).filteredOn(it -> it.object() != Names.NONE).hasSize(2);
+    }
+
+    @Test
+    void aStreamThatGrowsBehindALongInboxStopsAtTheQuotaAndNoSooner() {
+        limit("archive", QUOTA_BYTES);
+
+        List<Promise<Void>> appended = client.await(create("author").flood(archive));
+        world.settle();
+
+        assertThat(appended.stream().filter(Promise::succeeded).count() * LINE_BYTES)
+                .isBetween(QUOTA_BYTES * 3L / 4, (long) QUOTA_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new leader does not know which links are on their way back",
+            withExceptions = AssertionError.class)
+    void soItDoesIfItsKernelRestartsMeanwhile() {
+        limit("archive", QUOTA_BYTES);
+        turnTime = Duration.ofMillis(1);
+        Promise<List<Promise<Void>>> appended = create("author").flood(archive);
+        world.runUntil(() -> turns > LINES / 4);
+        world.nodes().getFirst().crash();
+        world.heal();
+        world.settle();
+
+        assertThat(client.await(appended).stream().filter(Promise::succeeded).count() * LINE_BYTES)
+                .isLessThan(2L * QUOTA_BYTES);
+    }
+
+    @Test
+    void aStreamThatItDoesNotKeepHasNoLimit() {
+        limit("archive", QUOTA_BYTES);
+        client.release(archive.append(page(0)));
+        client.release(archive.append(page(1)));
+        archive.forgetHead();
+
+        List<Promise<Void>> appended = IntStream.range(0, PAGES)
+                .mapToObj(number -> archive.append(page(number)))
+                .toList();
+
+        appended.forEach(client::await);
     }
 
     @Test
@@ -190,9 +288,6 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "settled promises count only once their batch is sealed",
-            withExceptions = AssertionError.class)
     void aStreamThatGrowsInOneBatchStopsAtTheQuota() {
         assertStaysNearItsQuota(round -> IntStream.range(0, round == 0 ? PAGES : 0)
                 .forEach(number -> client.release(archive.append(page(number)))));
