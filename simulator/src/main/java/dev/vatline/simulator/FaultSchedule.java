@@ -55,6 +55,7 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
     private final Map<Integer, Cut> divisions = new HashMap<>();
+    private Map<Integer, CommitCheck> commitChecks = new HashMap<>();
     private List<SimulatedNode> damaged = List.of();
     private @Nullable SimulatedNode misclocked;
     private @Nullable Twin twin;
@@ -103,7 +104,6 @@ public final class FaultSchedule {
     /** The same, at a given share of those moments. */
     public void aimAtConsensus(double chance) {
         Map<Integer, FaultAimer> aimers = new HashMap<>();
-        Map<Integer, CommitCheck> checks = new HashMap<>();
         FinalityCheck finality = new FinalityCheck();
         network.tap((from, to, packet) -> {
             PeerMessage sent = PeerMessage.isDatagram(packet) ? PeerMessage.decode(packet) : null;
@@ -122,7 +122,7 @@ public final class FaultSchedule {
                 }
             } else if (sent instanceof PeerMessage.Replication(int group, long _, byte[] inner)) {
                 Message message = Packets.decode(inner);
-                checks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
+                commitChecks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
                 if (message instanceof Message.Release release) {
                     finality.sent(group, release);
                 }
@@ -131,6 +131,14 @@ public final class FaultSchedule {
                         .ifPresent(moment -> unlessStopped(Duration.ZERO, () -> strike(moment, group, from, to)));
             }
         });
+    }
+
+    /** Plays something on other folders, which it must end by throwing away. Their leaders are checked only against each other. */
+    public void onOtherFolders(Runnable episode) {
+        Map<Integer, CommitCheck> real = commitChecks;
+        commitChecks = new HashMap<>();
+        episode.run();
+        commitChecks = real;
     }
 
     /** Now and then starts a {@link Twin} of a node, which counts as that node's one bad disk. It needs three replicas. */

@@ -152,7 +152,7 @@ public final class RandomRun {
         }
         operator.finish();
         if (setting.hasOldStart()) {
-            new OldFolders(world).play();
+            new OldFolders(world, schedule).play();
         }
         world.await(takeover);
         world.run(Duration.ofMillis(1));
