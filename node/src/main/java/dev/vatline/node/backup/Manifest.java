@@ -23,7 +23,7 @@ import java.util.List;
  * @param started all that had committed by then is in the backup
  * @param kernels by number
  * @param rowFormat the cluster's version, so any release that could serve the cluster can restore it
- * @param auditLog the keepers' part of it, from cluster version 5 on. It is here since every keeper must be restored with the same rows.
+ * @param auditLog the keepers' part of it, from cluster version 5 on, unless 0.4.0's command made the backup. It is here since every keeper must be restored with the same rows.
  */
 public record Manifest(
         long id, Instant started, Charter charter, List<KernelFile> kernels, int rowFormat, List<AuditEntry> auditLog) {
@@ -86,7 +86,7 @@ public record Manifest(
                         Migrations.readCharter(in.bytes()),
                         in.list(KernelFile::read),
                         (int) rowFormat,
-                        rowFormat >= Versions.SECOND ? in.list(AuditEntries::read) : List.of());
+                        in.remaining() > 0 ? in.list(AuditEntries::read) : List.of());
             });
         } catch (MalformedException e) {
             throw new BackupException(file + " cannot be understood: " + e.getMessage());

@@ -1,5 +1,9 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.Versions;
+import java.nio.file.Path;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +27,16 @@ class RestoreRulesTest {
     private final Manifest manifest =
             new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, CURRENT, null), List.of());
     private final Origin origin = manifest.origin().withNewToken(NEW);
+
+    @Test
+    void theLastReleasesCommandCanBackUpARaisedCluster() {
+        byte[] whole = new Manifest(5, Instant.EPOCH, manifest.charter(), List.of(), Versions.SECOND, List.of()).encode();
+        // It writes no audit log, which is the last byte before the digest.
+        byte[] body = Arrays.copyOf(whole, whole.length - 33);
+        byte[] old = ByteBuffer.allocate(whole.length - 1).put(body).put(Tokens.sha256(body)).array();
+
+        assertThat(Manifest.decode(Path.of("manifest"), old).encode()).isEqualTo(whole);
+    }
 
     @Test
     void onlyTheTokenThatWasMadeForThisRestoreIsTaken() {
