@@ -6,8 +6,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cause.** A node gives up its own dial if that is over a second old when the peer's arrives, since it was probably made while the peer was down. With a slow handshake both did so, each closed what the other had taken, and both dialled again at once.
 
-**Fix.** The node with the lower number gives up a dial at most once in 15 s. So the second round ends on its connection.
-
-**Cost.** The first round is still wasted. If a peer is cut off twice in 15 s, the lower node may wait up to five seconds for its second dial to time out.
+**Fix.** A node takes the peer's connection, but leaves its own dial open. At first the lower number only kept its next dial, for 15 s, which was too short for [starved machines](starved-nodes-never-connected.md).
 
 **Test.** `CrossedDialsTest`.

@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * any loop.
  */
 public interface Connection {
+    long USUAL_HANDSHAKE_MILLIS = 10_000;
+
+    /** For a node whose earlier handshakes were too slow. */
+    long LONGEST_HANDSHAKE_MILLIS = 320_000;
+
     /** The largest packet: the most that a kernel sends, and room for an envelope around it. */
     int PACKET_BYTES = Limits.PACKET_BYTES + 1024;
 
@@ -27,6 +32,11 @@ public interface Connection {
         /** Whether a node that was dialled may be sent anything, by the name in its certificate. Any thread may ask. */
         default boolean trusts(String node) {
             return true;
+        }
+
+        /** How long a dial's handshake may take. Any thread may ask. */
+        default long handshakeMillis() {
+            return USUAL_HANDSHAKE_MILLIS;
         }
 
         /** Called once, also when the connection could not be made. */

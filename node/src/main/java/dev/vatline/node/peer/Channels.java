@@ -31,9 +31,6 @@ public final class Channels {
     private static final long CHECK_NANOS = 500_000_000;
     private static final long STALE_DIAL_MILLIS = 1_000;
 
-    /** A second dial that looks stale within this time may only be slow. */
-    private static final long CROSSING_MILLIS = 15_000;
-
     /** Hears of what happens to the channels, on their loop. */
     public interface Events {
         void received(Sender sender, PeerMessage message);
@@ -55,10 +52,11 @@ public final class Channels {
         PeerConnection line;
 
         int failures;
-        long retryAtMillis = Long.MIN_VALUE;
 
-        /** Until then it does not give its own dial up for the peer's. */
-        long insistsUntilMillis = Long.MIN_VALUE;
+        /** How long the last dial lasted, if it was never answered. */
+        long vainMillis;
+
+        long retryAtMillis = Long.MIN_VALUE;
     }
 
     /** A peer has one connection here for each of its loops and lanes, so a new one replaces the last. */
@@ -253,6 +251,14 @@ public final class Channels {
         return line;
     }
 
+    /** Twice what did not suffice. Otherwise starved nodes would give dials up faster than their handshakes end. */
+    long handshakeMillis(int node, Lane lane) {
+        return Math.clamp(
+                2 * channel(node, lane).vainMillis,
+                Connection.USUAL_HANDSHAKE_MILLIS,
+                Connection.LONGEST_HANDSHAKE_MILLIS);
+    }
+
     boolean hasRemoved(String name) {
         return self.map().hasRemoved(name);
     }
@@ -291,13 +297,18 @@ public final class Channels {
         if (isStopped || !line.equals(channel.line)) {
             return;
         }
+        if (!line.isAnswered() && line.lane != Lane.CONTROL && !reason.equals(complaints.put(line.node(), reason))) {
+            LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
+        }
+        channel.vainMillis = line.isAnswered() ? 0 : loop.steadyMillis() - line.openedMillis;
+        giveUp(line, channel);
+    }
+
+    private void giveUp(PeerConnection line, Channel channel) {
         channel.line = null;
         channel.retryAtMillis = loop.steadyMillis()
                 + Backoff.doubling(
                         PeerPolicy.FIRST_REDIAL_MILLIS, PeerPolicy.LAST_REDIAL_MILLIS, channel.failures++, random);
-        if (!line.isAnswered() && line.lane != Lane.CONTROL && !reason.equals(complaints.put(line.node(), reason))) {
-            LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
-        }
         if (!diversions.isInUse(line.node(), line.lane)) {
             events.lost(line.node(), line.lane);
         }
@@ -352,16 +363,9 @@ public final class Channels {
         }
         Channel channel = channel(line.node(), line.lane);
         PeerConnection current = channel.line;
-        if (current != null
-                && !current.isAnswered()
-                && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS
-                && line.openedMillis >= channel.insistsUntilMillis) {
-            // On a slow path both sides get here at once, and each closes what the other has taken. So the lower number
-            // keeps its next dial.
-            if (self.id() < line.node()) {
-                channel.insistsUntilMillis = line.openedMillis + CROSSING_MILLIS;
-            }
-            current.close("it connected first");
+        if (current != null && !current.isAnswered() && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS) {
+            // The dial stays open. On a slow path both sides get here at once, and the peer will take that one.
+            giveUp(current, channel);
         }
         if (channel.line == null) {
             channel.line = line;

@@ -197,7 +197,10 @@ final class Diversions {
             Doubt doubt = doubts.get(way);
             if (!isAnswer) {
                 sender.reply(new PeerMessage.Echo(true));
-            } else if (doubt != null && doubt.unanswered > 0 && doubt.answeredThrough == ClusterMap.NOBODY) {
+            } else if (doubt != null
+                    && doubt.unanswered > 0
+                    && doubt.answeredThrough == ClusterMap.NOBODY
+                    && !isJustProven(way)) {
                 doubt.answeredThrough = line.node();
             }
         } else if (message instanceof PeerMessage.Ping) {
@@ -261,7 +264,7 @@ final class Diversions {
         scheduleTick();
     }
 
-    /** The other end may take until its next echo to find that out too. */
+    /** Until then the last doubt's echoes may still be on their longer ways, and the other end may not have found that out. */
     private boolean isJustProven(Way way) {
         Long tick = provenDirect.get(way);
         return tick != null && ticks - tick < 4L * PeerPolicy.ECHO_TICKS;

@@ -29,6 +29,7 @@ final class PeerConnection implements Connection.Listener, Sender {
 
     private final Channels channels;
     private final int node;
+    private final long handshakeMillis;
     private final Connection connection;
 
     /** The process that had the node's name as this was dialled. Whichever answers was still running then. */
@@ -62,6 +63,7 @@ final class PeerConnection implements Connection.Listener, Sender {
         isAnswered = !isDialled;
         openedMillis = channels.loop.steadyMillis();
         dialledProcess = isDialled ? channels.incarnations.of(node) : Incarnation.UNKNOWN;
+        handshakeMillis = isDialled ? channels.handshakeMillis(node, lane) : 0;
         connection = open.apply(this);
         if (lane == Lane.REPLICATION) {
             connection.markUrgent();
@@ -150,7 +152,7 @@ final class PeerConnection implements Connection.Listener, Sender {
         boolean isLong = silentMillis > PeerPolicy.UNREACHABLE_MILLIS + allowanceMillis;
         if (owesAnswer) {
             region().unanswered(silentSinceMillis, nowMillis);
-            if (silentMillis > PeerPolicy.SILENT_MILLIS
+            if (silentMillis > Math.max(PeerPolicy.SILENT_MILLIS, isAnswered ? 0 : handshakeMillis)
                     || (isLong && connection.mayBeUnreachable() && isWorthReplacing(nowMillis))) {
                 close("it does not answer");
             } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
@@ -233,6 +235,11 @@ final class PeerConnection implements Connection.Listener, Sender {
             channels.answered(this);
         }
         channels.received(this, message);
+    }
+
+    @Override
+    public long handshakeMillis() {
+        return handshakeMillis;
     }
 
     @Override

@@ -1,12 +1,9 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Versions;
-import java.nio.file.Path;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
@@ -14,7 +11,10 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,10 +30,14 @@ class RestoreRulesTest {
 
     @Test
     void theLastReleasesCommandCanBackUpARaisedCluster() {
-        byte[] whole = new Manifest(5, Instant.EPOCH, manifest.charter(), List.of(), Versions.SECOND, List.of()).encode();
+        byte[] whole =
+                new Manifest(5, Instant.EPOCH, manifest.charter(), List.of(), Versions.SECOND, List.of()).encode();
         // It writes no audit log, which is the last byte before the digest.
         byte[] body = Arrays.copyOf(whole, whole.length - 33);
-        byte[] old = ByteBuffer.allocate(whole.length - 1).put(body).put(Tokens.sha256(body)).array();
+        byte[] old = ByteBuffer.allocate(whole.length - 1)
+                .put(body)
+                .put(Tokens.sha256(body))
+                .array();
 
         assertThat(Manifest.decode(Path.of("manifest"), old).encode()).isEqualTo(whole);
     }

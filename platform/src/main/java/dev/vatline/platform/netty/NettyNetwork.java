@@ -13,6 +13,7 @@ import dev.vatline.platform.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -82,8 +83,13 @@ public final class NettyNetwork implements Network {
         var connection = new NettyConnection(owner, home, listener);
         var resolved = new AtomicReference<List<InetAddress>>(List.of());
         Runnable resolve = () -> resolved.set(names.apply(address.host()));
-        Runnable connect =
-                () -> connect(connection, precedence, owner, address, Objects.requireNonNull(resolved.get()));
+        Runnable connect = () -> connect(
+                connection,
+                precedence,
+                listener.handshakeMillis(),
+                owner,
+                address,
+                Objects.requireNonNull(resolved.get()));
         if (NetUtil.isValidIpV4Address(address.host())) {
             resolve.run();
             owner.execute(connect);
@@ -96,6 +102,7 @@ public final class NettyNetwork implements Network {
     private void connect(
             NettyConnection connection,
             Precedence precedence,
+            long handshakeMillis,
             NettyLoop loop,
             Address address,
             List<InetAddress> untried) {
@@ -119,7 +126,9 @@ public final class NettyNetwork implements Network {
             channel.pipeline().addLast(new InjectedLink(injection, address, Sockets.UNACKNOWLEDGED_MILLIS));
         }
         ChannelHandler events = connection.attach(channel);
-        channel.pipeline().addLast(tls.dialling(channel.alloc(), precedence), events);
+        SslHandler handshake = tls.dialling(channel.alloc(), precedence);
+        handshake.setHandshakeTimeoutMillis(handshakeMillis);
+        channel.pipeline().addLast(handshake, events);
         loop.eventLoop().register(channel).addListener(registered -> {
             if (!registered.isSuccess()) {
                 connection.abort(Reasons.of(registered.cause()));
@@ -130,7 +139,13 @@ public final class NettyNetwork implements Network {
                         if (!connected.isSuccess() && untried.size() > 1) {
                             channel.pipeline().remove(events);
                             var _ = channel.close();
-                            connect(connection, precedence, loop, address, untried.subList(1, untried.size()));
+                            connect(
+                                    connection,
+                                    precedence,
+                                    handshakeMillis,
+                                    loop,
+                                    address,
+                                    untried.subList(1, untried.size()));
                         } else if (!connected.isSuccess()) {
                             connection.abort(Reasons.of(connected.cause()));
                         }

@@ -41,7 +41,10 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
         return new NettyPort(handshakes, FileHandles.LIMIT / 4 * 3, channel -> {
             var connection = new AcceptedConnection(tls, handshakes, home, acceptor, strangers);
             strangers.add(connection, WaitingRoom.machineOf(channel));
-            channel.pipeline().addLast(new HandshakeTurn(tls, queue), connection.attach(channel));
+            channel.pipeline()
+                    .addLast(
+                            new HandshakeTurn(tls, queue, () -> strangers.prolong(connection)),
+                            connection.attach(channel));
             handshakes.eventLoop().register(channel);
         });
     }

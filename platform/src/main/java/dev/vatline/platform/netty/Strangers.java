@@ -1,5 +1,6 @@
 package dev.vatline.platform.netty;
 
+import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,7 +34,19 @@ final class Strangers {
             forget(oldest);
             oldest.turnAway("more than " + most + " connections were waiting to be admitted");
         }
-        deadlines.put(connection, loop.schedule(waitNanos, () -> connection.turnAway("not admitted in time")));
+        deadlines.put(connection, deadline(connection, waitNanos));
+    }
+
+    /** Leaves it to a node to give its dial up. Starved machines would otherwise never finish one. */
+    void prolong(AcceptedConnection connection) {
+        deadlines.computeIfPresent(connection, (_, usual) -> {
+            usual.cancel();
+            return deadline(connection, TimeUnit.MILLISECONDS.toNanos(Connection.LONGEST_HANDSHAKE_MILLIS));
+        });
+    }
+
+    private Loop.Timer deadline(AcceptedConnection connection, long nanos) {
+        return loop.schedule(nanos, () -> connection.turnAway("not admitted in time"));
     }
 
     /** May be called from any loop. */

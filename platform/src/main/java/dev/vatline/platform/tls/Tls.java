@@ -1,5 +1,6 @@
 package dev.vatline.platform.tls;
 
+import dev.vatline.platform.Connection;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.Precedence;
 import io.netty.buffer.ByteBuf;
@@ -41,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class Tls {
     /** What closes a node's channel, from any thread, once the other side's authority is no longer trusted. */
     public static final AttributeKey<Runnable> WHEN_DISTRUSTED = AttributeKey.valueOf(Tls.class, "distrusted");
-
-    private static final long HANDSHAKE_MILLIS = 10_000;
 
     /**
      * What a node is using, for an operator.
@@ -282,7 +281,7 @@ public final class Tls {
                 track(shaken.getNow(), chainOf(handler.engine().getSession()), used);
             }
         });
-        handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+        handler.setHandshakeTimeoutMillis(Connection.USUAL_HANDSHAKE_MILLIS);
         handler.setCloseNotifyFlushTimeoutMillis(500);
         return handler;
     }

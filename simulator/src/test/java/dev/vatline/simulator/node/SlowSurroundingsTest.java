@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing fails here, but the links are very long or the processors are starved. */
 class SlowSurroundingsTest {
@@ -53,9 +52,6 @@ class SlowSurroundingsTest {
 
     /** These nine stand for hundreds that share a few cores. Their handshakes would all be done in about two minutes. */
     @Test
-    @ExpectedToFail(
-            value = "dials are given up and made again faster than handshakes end",
-            withExceptions = AssertionError.class)
     void nodesWhoseHandshakesAreVerySlowFoundTheirCluster() {
         Plan plan = World.plan()
                 .costs(Costs.TWO_CORES.withHandshakeNanos(Duration.ofSeconds(3).toNanos()));
@@ -63,11 +59,8 @@ class SlowSurroundingsTest {
         assertThatNoException().isThrownBy(plan::start);
     }
 
-    /** Only some clusters have late chains, so this goes on until it meets one. */
+    /** Only some clusters had late chains, so this tries many. */
     @Test
-    @ExpectedToFail(
-            value = "some chains take up to three more delays, for no known cause",
-            withExceptions = AssertionError.class)
     void everyChainOfTenCallsTakesElevenDelaysOnLongLinks() {
         for (int seed = 1; seed <= 60; seed++) {
             assertThat(mostDelaysOfAChain(seed)).as("seed %d", seed).isEqualTo(11);
