@@ -6,7 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Old folders | A lone keeper has the word of a node that was added after its folder only in memory, for about one election. A crash just then would let its kernels go on. |
 
 ## Could stop, wait or leak
 

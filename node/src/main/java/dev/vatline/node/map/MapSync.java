@@ -227,23 +227,24 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
-                    if (!hearWitnesses(sender.node(), checkIn, keeper)) {
+                    if (!hearWitnesses(checkIn, keeper)) {
                         return;
                     }
                     keeper.reported(sender.node(), checkIn);
                 } else if (pasts.learn(checkIn.begun())) {
                     listener.charterChanged();
                 }
-                count(sender, keeper);
+                Optional<Long> receipt = checkIn.testimony().flatMap(register::receiptFor);
+                count(sender, keeper, receipt);
                 if (keeper != null && checkIn.needsProof()) {
-                    keeper.prove(sender.node(), () -> answer(sender, keeper, true));
+                    keeper.prove(sender.node(), () -> answer(sender, keeper, true, receipt));
                 }
             }
             case PeerMessage.Settled(Seat seat, long version) -> {
                 if (keeper != null) {
                     keeper.settled(seat, version);
                 }
-                count(sender, keeper);
+                count(sender, keeper, Optional.empty());
             }
             case PeerMessage.Shed(ShedOrder order) -> listener.shed(order);
             case PeerMessage.Moved(ListedMove move) -> {
@@ -291,7 +292,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
-    private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
+    private boolean hearWitnesses(PeerMessage.CheckIn checkIn, MapLeader keeper) {
         List<Testimony> forgotten = Stream.concat(
                         checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
                 .filter(register::hasForgotten)
@@ -303,7 +304,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             });
         }
         if (forgotten.isEmpty()) {
-            register.checkedIn(node, checkIn.testimony());
+            checkIn.testimony().ifPresent(register::add);
         }
         return forgotten.isEmpty();
     }
@@ -500,19 +501,19 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         }
     }
 
-    private void count(Sender sender, @Nullable MapLeader keeper) {
+    private void count(Sender sender, @Nullable MapLeader keeper, Optional<Long> receipt) {
         if (keeper == null) {
             sender.reply(listener.leaderOfMap());
             sender.reply(channels.here());
         } else {
             keeper.checkedIn(sender.node());
-            answer(sender, keeper, false);
+            answer(sender, keeper, false, receipt);
         }
     }
 
-    private void answer(Sender sender, MapLeader keeper, boolean isProven) {
+    private void answer(Sender sender, MapLeader keeper, boolean isProven, Optional<Long> receipt) {
         sender.reply(keeper.answer(
-                sender.node(), listener.leaderOfMap().term(), isProven, register.receiptFor(sender.node())));
+                sender.node(), listener.leaderOfMap().term(), isProven, receipt));
     }
 
     /** Many peers may tell of one version at once, and one copy is enough. */

@@ -39,7 +39,6 @@ final class WitnessRegister {
     /** What nodes that the map has forgotten said before they stopped, by witness. */
     private final Map<Long, Testimony> hearsay = new TreeMap<>();
 
-    private final Map<Integer, Long> witnessesByNode = new TreeMap<>();
     private Set<Long> savedWitnesses = Set.of();
 
     /**
@@ -81,16 +80,9 @@ final class WitnessRegister {
         }
     }
 
-    void checkedIn(int node, Optional<Testimony> said) {
-        said.ifPresent(this::add);
-        said.ifPresentOrElse(it -> witnessesByNode.put(node, it.witness()), () -> witnessesByNode.remove(node));
-    }
-
-    /** This register's id, once its file lists the folder from which a node has last checked in. */
-    Optional<Long> receiptFor(int node) {
-        return Optional.ofNullable(witnessesByNode.get(node))
-                .filter(savedWitnesses::contains)
-                .map(_ -> id);
+    /** This register's id, once its file lists that witness. */
+    Optional<Long> receiptFor(Testimony said) {
+        return savedWitnesses.contains(said.witness()) ? Optional.of(id) : Optional.empty();
     }
 
     void takeReceipt(long register) {
