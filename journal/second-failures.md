@@ -118,7 +118,7 @@ Nine real nodes on four busy cores passed two runs of two minutes, with one seco
 | Case | Why |
 |---|---|
 | A node restarts while a lost or frozen node still has its vote | The argument above. |
-| An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They are not built. |
+| An outage and then a loss among the map's own nodes | Nobody is left to give a permit. Five keepers would end this outside the smallest clusters. They [have a price](#five-keepers). |
 | A voter restarts, and one is lost, before the reserve has its vote back | The restart cancels the reserve, or the last disk could be old. |
 | A voter is lost just as it has fed the reserve more than the other voter, or beside a move's learner | The reserve cannot stand, and a learner may have been promoted unheard. Rules for these may exist. |
 
@@ -141,3 +141,36 @@ Nodes remember displaced processes only in memory, and a node that restarts lear
 | **No permits** | Chosen. Waiting for an operator loses nothing. |
 
 `FrozenVoterTest` has both histories. The storms of the log never ran two processes of one node at once, and the one test of that kept the reserve down, so the successor had to cancel it.
+
+## Five keepers
+
+A trial had the planner grow the map to five replicas, placed 2+2+1, with no change to the log. It ran on nine simulated nodes in three regions.
+
+| Fault | Three keepers | Five |
+|---|---|---|
+| Two disks are lost together: pairs that stop the map, of 36 | 3 | 0 |
+| A power cut that one machine does not survive: machines that stop the map, of 9 | 3 | 5 |
+
+The first fault stops only changes to the map. The second stops every kernel until an override, since restarted kernels wait for the map's word, and it takes one lost machine and not two. So the trial was not kept.
+
+The plan had been for a restarted keeper to hear only four of the five. That is less safe than waiting. B restarts, and hears C, D and E, but not A, which led.
+
+1. A is dead, and B's disk is current.
+2. A has B's acknowledgment of an entry, whose copy for C is still on its way. B is on a disk from before that entry.
+
+The four see the same in both. If B goes on in the second, C's acknowledgment makes three, and A confirms the entry. B, D and E can then elect a leader without it. That takes only one old disk.
+
+## Each remaining wait
+
+In each row the nodes that are up have the same disks, memory and packets in both histories. Going on is wanted in the first, and loses a confirmed commit in the second, where waiting keeps it.
+
+| Wait | What happened | What may have happened |
+|---|---|---|
+| B restarts beside C, while A is lost or frozen and still votes | Nothing else. | C was cut off for a moment, A and B committed, and B is on a copy from before. |
+| B and C return from a power cut, and A does not | Nothing else. | The same, just before the cut. |
+| A lone replica restarts, and its move's target is silent | The target died first. | The target took over and committed, and is cut off. The source is on a copy from before. |
+| A keeper restarts, and the second of two regions is silent | That region is gone. | It came back for a moment, for that keeper alone, and they committed. The keeper is on a copy from before. |
+| Two keepers are empty, and the third does not lead | The third has every change. | It was cut off from one, which only nodes that are now down had heard of. |
+
+The last two rows hold for three keepers, and five would trade them for the wait above. An outage and then a loss is [a choice between two waits](bugs/second-failure-needs-an-operator.md) in a cluster of three nodes.
+In a larger one it is not proved that it must stay: permits that can be revoked are untried, and so is saving displaced processes on disk.

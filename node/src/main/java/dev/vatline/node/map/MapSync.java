@@ -512,8 +512,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     private void answer(Sender sender, MapLeader keeper, boolean isProven, Optional<Long> receipt) {
-        sender.reply(keeper.answer(
-                sender.node(), listener.leaderOfMap().term(), isProven, receipt));
+        sender.reply(keeper.answer(sender.node(), listener.leaderOfMap().term(), isProven, receipt));
     }
 
     /** Many peers may tell of one version at once, and one copy is enough. */
