@@ -23,6 +23,9 @@ public sealed interface Outcome {
      * @param details more about it, which the kernel never reads, or nothing
      */
     record Failure(Certainty certainty, String type, String message, String origin, String details) implements Outcome {
+        /** It is part of the origin, since that alone goes unchanged through vats' steps, rows and earlier releases. */
+        private static final String AFTER_A_RESTORE = ", after a restore";
+
         public Failure(Certainty certainty, String type, String message, String origin) {
             this(certainty, type, message, origin, "");
         }
@@ -33,7 +36,14 @@ public sealed interface Outcome {
 
         /** This failure as the result of a call that was waiting for the failed promise. */
         public Failure asNotRun() {
-            return new Failure(Certainty.NOT_RUN, type, message, origin, details);
+            return origin.endsWith(AFTER_A_RESTORE) ? asUnknown() : new Failure(Certainty.NOT_RUN, type, message, origin, details);
+        }
+
+        /** This failure in a restored cluster, if the old one may have had a value, and made the calls that wait for it. */
+        public Failure afterARestore() {
+            return origin.endsWith(AFTER_A_RESTORE)
+                    ? asUnknown()
+                    : new Failure(Certainty.UNKNOWN, type, message, origin + AFTER_A_RESTORE, details);
         }
 
         /** This failure as the result of a request that an earlier attempt may have run. */

@@ -8,6 +8,8 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Envelope;
@@ -52,7 +54,13 @@ public record Replies(
         credit(call.context().charge());
         Export target = Names.isPromise(call.target()) ? null : exports.find(call.target());
         boolean mayHaveRun = target != null && RestoredSessions.has(store, target.vat);
-        fail(call.reply(), mayHaveRun ? cause.asUnknown() : cause.asNotRun());
+        fail(call.reply(), mayHaveRun ? cause.afterARestore() : cause.asNotRun());
+    }
+
+    /** Breaks a promise whose resolver nobody holds. In the cluster that a backup came from, a client may have used it. */
+    void drop(long promise) {
+        Outcome.Failure failure = Errors.resolverDropped();
+        places.resolve(promise, Answer.of(Restored.hasBeen(store) ? failure.afterARestore() : failure), false);
     }
 
     /** Lets a call's source know, in good time, that it is no longer under way. */

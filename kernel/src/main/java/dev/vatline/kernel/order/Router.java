@@ -263,7 +263,7 @@ public final class Router {
         } else {
             long undecided = exports.release(target, -count.change());
             if (undecided != Names.NONE) {
-                places.resolve(undecided, Answer.of(Errors.resolverDropped()), false);
+                replies.drop(undecided);
             }
         }
     }

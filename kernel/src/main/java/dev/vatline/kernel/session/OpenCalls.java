@@ -154,11 +154,7 @@ public final class OpenCalls {
             return;
         }
         Call call = row.call;
-        Outcome outcome = answer instanceof Outcome.Failure refusal
-                        && refusal.certainty() == Outcome.Certainty.NOT_RUN
-                        && (id <= session.lastGivenEarlier || RestoredSessions.has(store, session.id))
-                ? refusal.asUnknown()
-                : answer;
+        Outcome outcome = answer instanceof Outcome.Failure refusal ? asFarAsKnown(session, id, refusal) : answer;
         session.openCalls--;
         if (id <= session.lastDelivered && wasPassedOver(session, id, call)) {
             session.passedOverCalls--;
@@ -176,6 +172,13 @@ public final class OpenCalls {
         }
         protocol.clists.unmention(session.id, message(call).references());
         protocol.exports.release(call.target(), 1);
+    }
+
+    private Outcome.Failure asFarAsKnown(Session session, long id, Outcome.Failure failure) {
+        if (failure.certainty() != Outcome.Certainty.THREW && RestoredSessions.has(store, session.id)) {
+            return failure.afterARestore();
+        }
+        return failure.certainty() == Outcome.Certainty.NOT_RUN && id <= session.lastGivenEarlier ? failure.asUnknown() : failure;
     }
 
     public void replace(long session, long id, UnaryOperator<Call> change) {

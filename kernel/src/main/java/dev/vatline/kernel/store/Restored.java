@@ -5,7 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 
-/** The one row that a restore adds. The kernel that finds it ends its clients' incarnations, and deletes it. */
+/** The one row that a restore adds. The kernel that finds it ends its clients' incarnations, and leaves a mark in its place. */
 public final class Restored {
     /** The share of its remaining serial numbers that a restored kernel skips: about 10^12 of them, the first time. */
     private static final int SKIPPED_SHARE = 64;
@@ -22,6 +22,7 @@ public final class Restored {
     private static final long QUARTER_MILLIS = Names.SERIALS / 4 / SKIPPED_PER_MILLI;
 
     private static final byte[] KEY = {Space.HEADER.code(), 1};
+    private static final byte[] MARK = {Space.HEADER.code(), 'R'};
 
     private Restored() {}
 
@@ -45,9 +46,14 @@ public final class Restored {
         byte[] row = store.rows().get(KEY);
         if (row != null) {
             store.rowsToChange().delete(KEY);
+            store.rowsToChange().put(MARK.clone(), new byte[1]);
             skip(store, Decoder.whole(row, Decoder::number));
         }
         return row != null;
+    }
+
+    public static boolean hasBeen(Store store) {
+        return store.rows().get(MARK) != null;
     }
 
     /** Skips in the same way past the serial numbers of any commits that an override has given up. */

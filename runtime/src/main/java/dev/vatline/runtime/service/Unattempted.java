@@ -35,8 +35,10 @@ final class Unattempted {
      * timer sends a year later.
      */
     static Outcome.Failure asFarAsKnown(Outcome.Failure failure, boolean mayHaveRunHere) {
-        boolean mayHaveRun = mayHaveRunHere || ServiceProgram.cluster().isRestored();
-        return mayHaveRun && failure.certainty() == Outcome.Certainty.NOT_RUN ? failure.asUnknown() : failure;
+        if (failure.certainty() != Outcome.Certainty.THREW && ServiceProgram.cluster().isRestored()) {
+            return failure.afterARestore();
+        }
+        return mayHaveRunHere && failure.certainty() == Outcome.Certainty.NOT_RUN ? failure.asUnknown() : failure;
     }
 
     private static Outcome.Failure failure(String type, String why) {

@@ -12,6 +12,8 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
+import dev.vatline.values.service.ServicePolicy;
+import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,7 +94,6 @@ class RestoredClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "any call on a broken promise fails as NOT_RUN", withExceptions = AssertionError.class)
     void norIsOneThatIsPipelinedOnItsResult() {
         World world = World.plan().regions("east").start();
         Client client = world.client("east");
@@ -110,6 +111,27 @@ class RestoredClientsTest {
                 World.plan().seed(2).regions("east").restoring(backup).start().client("east");
         assertThat(next.await(next.lookup("gate", Gate.class).open()))
                 .isEqualTo(payments.isEmpty() ? "NOT_RUN" : "UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unnamed", "named", "service"})
+    void norIsOneOnTheAnswerOf(String kind) {
+        World world = World.plan().regions("east").start();
+        Client client = kind.equals("named") ? named(world) : world.client("east");
+        Payer payer = client.export(Payer.class, payer(client));
+        var later = new CompletableFuture<Payer>();
+        Bank slow = () -> client.promise(later).as(Payer.class);
+        world.createService("bank", ServicePolicy.DEFAULT.givingUpAfter(Duration.ofSeconds(20)));
+        client.serve("bank", Bank.class, slow);
+        Bank bank = kind.equals("service") ? client.lookup("bank", Bank.class) : client.export(Bank.class, slow);
+        Gate gate = client.await(client.create("gate", Gate.class, Blueprint.of(GatedCaller.class, bank.account())));
+        Restore backup = Backups.take(world, folder);
+        later.complete(payer);
+        client.await(gate.open());
+        assertThat(payments).hasSize(1);
+
+        Client next = World.plan().seed(2).regions("east").restoring(backup).start().client("east");
+        assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
     }
 
     private void assertKeepsItsId(int version) {
