@@ -27,7 +27,7 @@ final class Caller {
     /** Whether it is the loop, which cannot wait for room to send. */
     boolean isLoop;
 
-    /** Whether it is sending a worker's exchange that reports nothing. Only two are ever under way. */
+    /** Whether it is sending a worker's exchange that reports nothing. */
     boolean isHeartbeat;
 
     /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */

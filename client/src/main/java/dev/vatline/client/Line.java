@@ -42,6 +42,8 @@ final class Line implements Connection.Listener {
         void rejected(String reason);
     }
 
+    private static final int DOWNLOAD_STEP_BYTES = 4 << 10;
+
     private final Environment environment;
     private final ClientOptions options;
     private final KernelChoice route;
@@ -65,6 +67,8 @@ final class Line implements Connection.Listener {
     private int node;
     private boolean open;
     private boolean isServed;
+    private long downloadedBytes;
+    private long unfinishedReads;
     /** Whether it is letting a crowd of other clients reconnect first. */
     private boolean givesWay;
 
@@ -169,7 +173,8 @@ final class Line implements Connection.Listener {
     @Override
     public void received(Connection from, byte[] packet) {
         if (from.equals(connection)) {
-            receiving(from);
+            heard();
+            downloadedBytes += packet.length;
             try {
                 handle(FromNode.decode(packet));
             } catch (MalformedException error) {
@@ -186,9 +191,19 @@ final class Line implements Connection.Listener {
     @Override
     public void receiving(Connection from) {
         if (from.equals(connection)) {
-            pulse.heard();
-            recallScout();
+            heard();
+            unfinishedReads++;
         }
+    }
+
+    private void heard() {
+        pulse.heard();
+        recallScout();
+    }
+
+    /** This grows while much is coming, which answers may be waiting behind, and hardly at all otherwise. */
+    long downloadProgress() {
+        return unfinishedReads + downloadedBytes / DOWNLOAD_STEP_BYTES;
     }
 
     @Override

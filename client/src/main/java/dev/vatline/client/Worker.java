@@ -40,6 +40,9 @@ public final class Worker {
     /** Less than this holds up no heartbeat for long, even on a slow link. */
     private static final int UPLOAD_BYTES = 16 << 10;
 
+    /** Enough for ten minutes behind a download. A service that is out of reach gets all of them later. */
+    private static final int MOST_UNANSWERED_BEATS = 2400;
+
     /** The service needs only one call that it still counts as this worker's. */
     private static final int MOST_VOUCHED_FOR = 64;
 
@@ -118,7 +121,8 @@ public final class Worker {
     private @Nullable SecondLine secondLine;
     private long answers;
     private boolean isExchanging;
-    private boolean isBeating;
+    private int unansweredBeats;
+    private long downloadProgress;
     private boolean hasReservedBatch;
     private boolean awaitsWork;
     private boolean isStopping;
@@ -314,7 +318,7 @@ public final class Worker {
     /** One that lacks memory also looks again, since other workers free that. */
     private void beatLater() {
         heartbeat.cancel();
-        if (!ended.isDone() && (!isIdle() || hasReservedBatch || memory.room() == 0)) {
+        if (!ended.isDone() && (!isIdle() || isExchanging || memory.room() == 0)) {
             heartbeat = loop.schedule(HEARTBEAT_NANOS, this::beat);
         }
     }
@@ -331,15 +335,17 @@ public final class Worker {
                     .limit(MOST_VOUCHED_FOR)
                     .toList());
         }
-        if (isIdle()) {
+        boolean isDownloading = session.line.downloadProgress() != downloadProgress;
+        downloadProgress = session.line.downloadProgress();
+        if (!isExchanging && isIdle()) {
             exchangeIfDue();
         } else if (!isExchanging) {
             exchangeSoon();
-        } else if (!isBeating) {
-            // An exchange with reports may be waiting behind the program's own calls.
-            isBeating = true;
+        } else if (isDownloading ? unansweredBeats < MOST_UNANSWERED_BEATS : unansweredBeats == 0 && !isIdle()) {
+            // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind a download.
+            unansweredBeats++;
             ask(() -> send(List.of(), 0), answer -> {
-                isBeating = false;
+                unansweredBeats--;
                 take(answer.get());
             });
         }

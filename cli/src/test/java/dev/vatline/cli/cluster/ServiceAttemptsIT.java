@@ -40,7 +40,7 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     interface Scanner extends Remote {
-        Promise<byte[]> scan(int size);
+        Promise<byte[]> scan(byte[] page, int size);
     }
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -216,17 +216,26 @@ class ServiceAttemptsIT extends OnThreeNodes {
 
     @Test
     void aWorkerIsNotTakenForDeadDuringASlowUpload() throws Exception {
+        checkAScanOverASlowLink(0, 1_000_000);
+    }
+
+    @Test
+    void norIsItDuringASlowDownload() throws Exception {
+        checkAScanOverASlowLink(1_000_000, 0);
+    }
+
+    private void checkAScanOverASlowLink(int argumentBytes, int answerBytes) throws Exception {
         launcher.succeed("services create scans --attempts 1");
         var options = cluster.operatorOptions();
         var network = new NettyNetwork(Tls.forClient(options.authority()));
-        try (var uplink = new SlowUplink(network);
+        try (var uplink = new SlowLink(network);
                 var loop = NettyLoop.start("worker");
                 Client client = connect()) {
             loop.execute(() -> Client.open(options, loop, uplink, new SplittableRandom(1), _ -> {})
-                    .serve("scans", Scanner.class, size -> Promise.of(new byte[size])));
+                    .serve("scans", Scanner.class, (_, size) -> Promise.of(new byte[size])));
             Scanner scanner = client.lookup("scans", Scanner.class);
-            client.await(scanner.scan(1), PATIENCE);
-            assertThat(client.future(scanner.scan(1_000_000))).succeedsWithin(PATIENCE);
+            client.await(scanner.scan(new byte[0], 1), PATIENCE);
+            assertThat(client.future(scanner.scan(new byte[argumentBytes], answerBytes))).succeedsWithin(PATIENCE);
         }
     }
 

@@ -13,12 +13,12 @@ import java.net.Socket;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Dials through a relay that passes at most 200 kB a second toward the node. */
-final class SlowUplink implements Dialer, AutoCloseable {
+/** Dials through a relay that passes at most 200 kB a second each way. */
+final class SlowLink implements Dialer, AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Dialer network;
 
-    SlowUplink(Dialer network) {
+    SlowLink(Dialer network) {
         this.network = network;
     }
 
@@ -42,13 +42,17 @@ final class SlowUplink implements Dialer, AutoCloseable {
         try (port;
                 Socket client = port.accept();
                 var node = new Socket(address.host(), address.port())) {
-            var _ = threads.submit(() -> node.getInputStream().transferTo(client.getOutputStream()));
-            InputStream in = client.getInputStream();
-            byte[] bytes = new byte[2000];
-            for (int count = in.read(bytes); count > 0; count = in.read(bytes)) {
-                node.getOutputStream().write(bytes, 0, count);
-                Thread.sleep(10);
-            }
+            var _ = threads.submit(() -> pass(node, client));
+            return pass(client, node);
+        }
+    }
+
+    private static Void pass(Socket from, Socket to) throws IOException, InterruptedException {
+        InputStream in = from.getInputStream();
+        byte[] bytes = new byte[2000];
+        for (int count = in.read(bytes); count > 0; count = in.read(bytes)) {
+            to.getOutputStream().write(bytes, 0, count);
+            Thread.sleep(10);
         }
         return null;
     }
