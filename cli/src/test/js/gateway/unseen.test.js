@@ -90,6 +90,37 @@ test("also if its call was still waiting for an argument", async (t) => {
   failures("--dismiss", String(listed?.id));
 });
 
+test("and one that it waited for until its socket closed, while another call kept the session open", async (t) => {
+  const socket = openSocket();
+  const vats = connect(socket);
+  const stays = session(t);
+  const [first, second] = await Promise.all([vats.lookup("play-0").fresh(), vats.lookup("play-0").fresh()]);
+  await vats.lookup("play-0").put("left behind", [first, second]);
+  for (const holder of [first, second]) {
+    const play = await vats.lookup("play-1").fresh();
+    play.refuse(holder.held()).catch(() => {});
+    await holder.add(1);
+  }
+  await new Promise((closed) => {
+    socket.addEventListener("close", closed);
+    socket.close();
+  });
+  const holders = await stays.lookup("play-0").get("left behind");
+  await holders[0].settle("after the socket closed");
+  await stays.lookup("play-1").fresh();
+  await holders[1].settle("the last to wait");
+
+  /** @type {{id: string} | undefined} */
+  let listed;
+  await until(() => {
+    /** @type {{id: string, message: string}[]} */
+    const all = JSON.parse(failures("--json")).failures;
+    listed = all.find((each) => each.message === "after the socket closed");
+    return listed !== undefined;
+  });
+  failures("--dismiss", String(listed?.id));
+});
+
 test("a wait for a result's field outlasts the result's disposal, and is given its failure", async (t) => {
   const play = await session(t).lookup("play-0").fresh();
   /** @type {((error: Error) => void) | undefined} */

@@ -102,6 +102,7 @@ final class Conversation {
 
     /** Nothing more reaches the other side, but its calls still go on. */
     void mute() {
+        slots.giveUpPulls();
         outlet.close();
         dispatcher.stopAtFirstRefusal();
     }
@@ -117,6 +118,7 @@ final class Conversation {
     void close() {
         if (!isOver) {
             isOver = true;
+            slots.giveUpPulls();
             outlet.close();
             dispatcher.refuseAll(Problems.unknown("SessionEnded", "the JavaScript session has ended"));
             slots.releaseAll();
@@ -199,7 +201,7 @@ final class Conversation {
         if (slot == null) {
             pulls++;
             outlet.inTurn(() -> answer(Writing.reject(slots, id, Problems.gone())));
-        } else if (slots.pull(slot)) {
+        } else if (!outlet.isClosed() && slots.pull(slot)) {
             pulls++;
             Evaluation.whenKnown(
                     relay,
@@ -225,6 +227,7 @@ final class Conversation {
 
     private void show(Slot slot, Supplier<byte[]> message) {
         if (!outlet.isClosed()) {
+            slots.see(slot);
             answer(message.get());
         }
         slots.shown(slot);

@@ -101,7 +101,6 @@ final class ConversationSlots {
         }
         if (slot.state instanceof Slot.Undecided) {
             // Its call still waits here, and goes on as one whose result was never asked for.
-            slot.isUnseen = true;
             shown(slot);
             slot.takeWaiting().forEach(loop::execute);
         } else if (slot.state instanceof Slot.Holding(NameHandle handle)
@@ -191,7 +190,7 @@ final class ConversationSlots {
         }
     }
 
-    /** Notes that JavaScript has asked for a result or used it, so that its failure is not for the operator. */
+    /** Notes that JavaScript has been sent a result or has used it, so that its failure is not for the operator. */
     void see(Slot slot) {
         slot.isUnseen = false;
         if (slot.broken != null) {
@@ -201,7 +200,6 @@ final class ConversationSlots {
 
     /** Keeps a slot until it has been {@linkplain #shown shown}. False if it is being kept for that already. */
     boolean pull(Slot slot) {
-        see(slot);
         boolean isNew = pulled.add(slot);
         if (isNew) {
             slot.uses++;
@@ -241,6 +239,10 @@ final class ConversationSlots {
 
     void releaseAll() {
         List.copyOf(table.keySet()).forEach(this::release);
+    }
+
+    /** JavaScript will get none of the results that it has asked for, so their failures are for the operator. */
+    void giveUpPulls() {
         List.copyOf(pulled).forEach(this::shown);
     }
 

@@ -46,7 +46,7 @@ final class Slot {
     /** Whether a call may be given it as a promise, and so need not wait for its value. */
     boolean isPassable;
 
-    /** Whether it is a result that JavaScript has neither asked for nor used. */
+    /** Whether it is a result that JavaScript has neither been sent nor used. */
     boolean isUnseen;
 
     /** The promise that calls are given in its place, once it has failed. */
