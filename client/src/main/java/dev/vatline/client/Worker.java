@@ -342,7 +342,8 @@ public final class Worker {
         } else if (!isExchanging) {
             exchangeSoon();
         } else if (isDownloading ? unansweredBeats < MOST_UNANSWERED_BEATS : unansweredBeats == 0 && !isIdle()) {
-            // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind a download.
+            // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind
+            // a download.
             unansweredBeats++;
             ask(() -> send(List.of(), 0), answer -> {
                 unansweredBeats--;

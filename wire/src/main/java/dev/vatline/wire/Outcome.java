@@ -36,7 +36,9 @@ public sealed interface Outcome {
 
         /** This failure as the result of a call that was waiting for the failed promise. */
         public Failure asNotRun() {
-            return origin.endsWith(AFTER_A_RESTORE) ? asUnknown() : new Failure(Certainty.NOT_RUN, type, message, origin, details);
+            return origin.endsWith(AFTER_A_RESTORE)
+                    ? asUnknown()
+                    : new Failure(Certainty.NOT_RUN, type, message, origin, details);
         }
 
         /** This failure in a restored cluster, if the old one may have had a value, and made the calls that wait for it. */

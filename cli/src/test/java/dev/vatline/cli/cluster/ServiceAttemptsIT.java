@@ -235,7 +235,8 @@ class ServiceAttemptsIT extends OnThreeNodes {
                     .serve("scans", Scanner.class, (_, size) -> Promise.of(new byte[size])));
             Scanner scanner = client.lookup("scans", Scanner.class);
             client.await(scanner.scan(new byte[0], 1), PATIENCE);
-            assertThat(client.future(scanner.scan(new byte[argumentBytes], answerBytes))).succeedsWithin(PATIENCE);
+            assertThat(client.future(scanner.scan(new byte[argumentBytes], answerBytes)))
+                    .succeedsWithin(PATIENCE);
         }
     }
 

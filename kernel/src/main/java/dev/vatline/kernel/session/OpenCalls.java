@@ -178,7 +178,9 @@ public final class OpenCalls {
         if (failure.certainty() != Outcome.Certainty.THREW && RestoredSessions.has(store, session.id)) {
             return failure.afterARestore();
         }
-        return failure.certainty() == Outcome.Certainty.NOT_RUN && id <= session.lastGivenEarlier ? failure.asUnknown() : failure;
+        return failure.certainty() == Outcome.Certainty.NOT_RUN && id <= session.lastGivenEarlier
+                ? failure.asUnknown()
+                : failure;
     }
 
     public void replace(long session, long id, UnaryOperator<Call> change) {

@@ -55,7 +55,13 @@ public final class ClientAcceptor implements Acceptor {
     }
 
     /** Gives a client whose token was recognized its port, or refuses it. */
-    void admit(Accepted connection, Token token, long mapVersion, int version, TokenCheck.Asker handshake) {
+    void admit(
+            Accepted connection,
+            Token token,
+            long mapVersion,
+            int version,
+            int clientsNewest,
+            TokenCheck.Asker handshake) {
         // Nodes' own workers can go to no other node, and take no client's place.
         boolean isOwn = self.isOfNode(token);
         boolean isSpare = !isOwn && connected.get() >= capacity.clients;
@@ -71,7 +77,9 @@ public final class ClientAcceptor implements Acceptor {
         }
         LoopClients first = loops.getFirst();
         connection.moveTo(
-                first.loop, new ClientPort(this, self, first, connection, token, isSpare, version).welcome(mapVersion));
+                first.loop,
+                new ClientPort(this, self, first, connection, token, isSpare, version, clientsNewest)
+                        .welcome(mapVersion));
         connection.admit();
     }
 

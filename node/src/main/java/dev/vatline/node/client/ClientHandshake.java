@@ -25,6 +25,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     private final Accepted connection;
     private long mapVersion;
     private int version;
+    private int clientsNewest;
     private boolean isGreeted;
     private boolean isOver;
 
@@ -60,7 +61,8 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
 
     private void greet(ToNode.Hello hello) {
         int clusterVersion = self.charter().clusterVersion();
-        version = Math.min(clusterVersion, hello.versions().newest());
+        clientsNewest = hello.versions().newest();
+        version = Math.min(clusterVersion, clientsNewest);
         if (hello.version() != ToNode.VERSION) {
             refused(
                     Cause.VERSION,
@@ -106,7 +108,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     @Override
     public void recognized(Token token) {
         if (!isOver) {
-            acceptor.admit(connection, token, mapVersion, version, this);
+            acceptor.admit(connection, token, mapVersion, version, clientsNewest, this);
             isOver = true;
         }
     }

@@ -62,6 +62,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     /** The version whose forms the client reads and writes. */
     private final int version;
 
+    private final int clientsNewest;
+
     /** Whether it came past the node's limit of clients, and so may only administer. */
     private final boolean isSpare;
 
@@ -84,7 +86,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             Accepted connection,
             Token token,
             boolean isSpare,
-            int version) {
+            int version,
+            int clientsNewest) {
+        this.clientsNewest = clientsNewest;
         this.version = version;
         this.isSpare = isSpare;
         this.acceptor = acceptor;
@@ -229,6 +233,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             refuse(Cause.TOKEN, self.hasExpired(token) ? "the token has expired" : "the token has been revoked");
         } else if (!token.equals(present)) {
             refuse(Cause.UNAVAILABLE, "the token's rights have changed: connect again");
+        } else if (!(stage instanceof Welcomed) && version < Math.min(self.clusterVersion(), clientsNewest)) {
+            refuse(Cause.UNAVAILABLE, "the cluster's version has been raised: connect again");
         } else if (self.isAlone() && !(stage instanceof Welcomed)) {
             refuse(Cause.UNAVAILABLE, Self.ALONE);
         } else if (self.id() == ClusterMap.NOBODY) {

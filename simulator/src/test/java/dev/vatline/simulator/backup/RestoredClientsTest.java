@@ -13,12 +13,12 @@ import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
-import java.util.concurrent.CompletableFuture;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -130,7 +130,8 @@ class RestoredClientsTest {
         client.await(gate.open());
         assertThat(payments).hasSize(1);
 
-        Client next = World.plan().seed(2).regions("east").restoring(backup).start().client("east");
+        Client next =
+                World.plan().seed(2).regions("east").restoring(backup).start().client("east");
         assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
     }
 

@@ -10,7 +10,10 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.List;
@@ -113,6 +116,22 @@ class EarlyRequestsTest extends ClientTestBase {
         Promise<Integer> retry = client.once("key", () -> again.note(1));
         assertThat(client.await(retry)).isOne();
         assertThat(client.await(again.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aClientThatWasConnectedBeforeTheVersionWasRaisedSendsItToo() {
+        World raised = World.plan().regions("east").clusterVersion(4).start();
+        client = raised.client("east");
+        Desk desk = desk(client, "ann", 0);
+        Promise<Long> code = desk.pending();
+        var _ = client.once("key", () -> desk.echo(code));
+        var saved = client.saved();
+        answerACall();
+        raised.await(raised.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(5))));
+        assertThat(raised.runUntil(saved::isDone, A_WHILE)).isFalse();
+
+        answerACall();
+        assertThat(raised.runUntil(saved::isDone, Duration.ofMillis(1))).isTrue();
     }
 
     @Test
