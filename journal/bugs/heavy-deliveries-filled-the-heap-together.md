@@ -11,8 +11,12 @@ Found by: an independent test of the [node's budget](heavy-turns-filled-the-heap
 | Work | While it waits |
 |---|---|
 | A call or an answer, for a vat or a session | It stays at the head of its queue. The answers that its promises have gained count too. |
+| A frame that brings one | It is parked at the gate, as a request that waits for its host is, so only frames that must follow it wait. |
+| A resolved promise that passes one on | It keeps its queue, and asks again by an alarm. |
 | A host's turn | It cannot be undone, so its call claims twice as much, for passing the references on. |
 | A client's request | The kernel hands its packet back. The driver stops reading that socket, and offers the packet again every 10 ms. |
+
+The first fix claimed only at the inbox, and looked up each promise's ticket before it claimed. Calls with 76,000 unresolved promises still ended the node in one run of two. Such a promise now weighs double.
 
 A slow turn that read the time could also run for ever. The confirmation of its time ran out after four seconds of waiting for memory, and its memory was given back while it asked again. A confirmation now lasts through that wait. It still covers only what was waiting when the vat asked.
 

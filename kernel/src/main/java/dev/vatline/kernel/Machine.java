@@ -239,7 +239,7 @@ final class Machine implements Kernel {
     @Override
     public void heed(Pressure source) {
         pressure = source;
-        hosting.scheduler.turns().heapWaits.pressure = source;
+        protocol.heapClaims.pressure = source;
         hosting.timeWaits.witness = source.timeWitness();
         workSinceNanos = source.nanos();
     }

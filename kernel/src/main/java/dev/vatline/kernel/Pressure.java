@@ -30,12 +30,17 @@ public interface Pressure {
      */
     default void didHeavyWork(long costNanos, long bulkNanos) {}
 
+    /** What a kernel with this share of the heap may take without a claim. All the node's kernels can take that much at once. */
+    default long unclaimedBytes(long shareBytes) {
+        return shareBytes / 4;
+    }
+
     /**
-     * Claims memory for a vat's heavy turn, until the present batch has committed. If that is refused, the vat must soon ask again.
+     * Claims memory for heavy work, until the present batch has committed. If that is refused, the claimant must soon ask again.
      *
      * @param percent of what all the node's kernels have together
      */
-    default boolean claimsHeap(long vat, int percent) {
+    default boolean claimsHeap(long claimant, int percent) {
         return true;
     }
 

@@ -75,7 +75,7 @@ class HeapWaitsTest {
         long ann = script.vat("ann", 1);
         long neighbour = script.vat("neighbour", 1);
         long bob = script.vat("bob", 2);
-        withholdHeap(1);
+        withholdHeap(1, Names.Kind.RECORD);
         script.on("call", play -> play.tell(play.argument(0), "first", objects(play)));
         script.on("list", play -> play.returns(new Outcome.Data(value("", objects(play)))));
         script.on("answer", play -> play.await(play.call(play.argument(0), value("list")), value("first")));
@@ -108,7 +108,7 @@ class HeapWaitsTest {
         Caller caller = script.caller(1, "heavy", false);
         long bob = script.find(caller, "bob");
         long[] objects = LongStream.range(0, 4000).map(_ -> caller.export()).toArray();
-        withholdHeap(1);
+        withholdHeap(1, Names.Kind.RECORD);
         caller.tell(bob, "before");
         caller.send(new Act.Send(bob, padded("first", paddingBytes, objects), Names.NONE));
         caller.tell(bob, "second");
@@ -123,6 +123,55 @@ class HeapWaitsTest {
         script.settle();
 
         assertThat(script.seen).containsExactly("before", "first", "second");
+        script.finish();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OBJECT, free", "OBJECT, crash", "OBJECT, move", "PROMISE, free", "PROMISE, crash"})
+    void aHeavyCallWaitsAtTheGateOrItsPromiseAndIsNotOvertaken(Names.Kind claimant, String ending) {
+        long ann = script.vat("ann", 1);
+        long neighbour = script.vat("neighbour", 1);
+        long bob = script.vat("bob", 2);
+        withholdHeap(1, claimant);
+        script.on("self", play -> play.returns(play.self()));
+        script.on("call", play -> {
+            long target = play.call(play.argument(0), value("self"));
+            play.tell(target, "first", objects(play));
+            play.tell(target, "second");
+            play.tell(play.argument(1), "meanwhile");
+        });
+        Act.MakePromise later = script.client.makePromise();
+        if (claimant == Names.Kind.PROMISE) {
+            script.on("self", play -> {
+                Act.MakePromise made = play.makePromise();
+                play.act(new Act.Save(play.self(), value("", made.resolver())));
+                play.returns(made.promise());
+            });
+            script.on("open", play -> {
+                play.act(new Act.Resolve(play.delivery.state().references()[0], new Outcome.Reference(play.self())));
+                play.act(new Act.Save(play.self(), value("")));
+            });
+            script.client.tell(later.promise(), "open");
+        }
+        script.client.tell(bob, "call", ann, neighbour);
+        script.rig.clock.runFor(2000);
+        script.client.resolve(later, ann);
+        script.rig.clock.runFor(5000);
+        assertThat(script.seen).containsExactly("meanwhile");
+
+        switch (ending) {
+            case "crash" -> script.rig.machines.get(1).crash(10);
+            case "move" -> script.client.await(script.move(ann, 1, 0));
+            default -> {}
+        }
+        isHeapFree = true;
+        script.rig.clock.runFor(2000);
+        script.settle();
+
+        assertThat(script.seen).containsExactly("meanwhile", "first", "second");
+        if (ending.equals("move")) {
+            script.client.await(script.move(ann, 0, 1));
+        }
         script.finish();
     }
 
@@ -169,14 +218,15 @@ class HeapWaitsTest {
         script.finish();
     }
 
-    private void withholdHeap(int kernel) {
+    /** A vat claims under its record, a place under its promise, and the gate under its kernel's host. */
+    private void withholdHeap(int kernel, Names.Kind claimant) {
         script.rig
                 .machines
                 .get(kernel)
                 .use(it -> it.heed(new Pressure() {
                     @Override
                     public boolean claimsHeap(long vat, int percent) {
-                        return isHeapFree;
+                        return isHeapFree || Names.kind(vat) != claimant;
                     }
                 }));
     }

@@ -61,6 +61,14 @@ class RandomRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileWorkWaitsForMemory() {
+        LongStream.range(0, SEEDS / 8)
+                .parallel()
+                .mapToObj(seed -> Plan.of(seed).withScarceHeap())
+                .forEach(plan -> passed(plan, RandomRun.atNewestVersion(plan)));
+    }
+
+    @Test
     void anUndoneCallDoesNotKeepThePlaceThatKeepsIt() {
         passed(Plan.of(1417), RandomRun.atNewestVersion(Plan.of(1417)));
     }

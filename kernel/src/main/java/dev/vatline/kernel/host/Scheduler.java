@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.store.Agenda;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -101,7 +102,13 @@ public record Scheduler(
                     vats.wake(vat);
                 }
             }
-            case REQUEST -> protocol.hostCallers.ring(alarm);
+            case REQUEST -> {
+                if (!protocol.heapClaims.isWaiting(alarm.detail())) {
+                    protocol.hostCallers.ring(alarm);
+                } else if (protocol.heapClaims.claimsAgain(alarm.detail())) {
+                    protocol.router.release(new Agenda.Task(Agenda.Kind.REQUEST, alarm.detail()));
+                }
+            }
             case CONNECTION -> protocol.connections.ring(alarm);
         }
     }

@@ -34,7 +34,8 @@ public record Forwarding(
         Relay relay,
         Retirement retirement,
         UnseenResults unseen,
-        Pruning pruning) {
+        Pruning pruning,
+        HeapClaims heap) {
     /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
     public void drain(long promise, Slice slice) {
         Place place = places.edit(promise);
@@ -60,6 +61,15 @@ public record Forwarding(
                         && !(place.held.isEmpty() && place.watchers.isEmpty())
                         && (steps == 0 || !slice.isOver(steps));
                 steps++) {
+            if (!heap.claimsToDrain(promise, place, places)) {
+                long dueMillis = store.timeMillis() + HeapClaims.POLL_MILLIS;
+                // The alarm of an earlier halt may be for the same moment.
+                alarms.cancel(dueMillis, promise);
+                alarms.set(
+                        dueMillis,
+                        new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), promise, 0));
+                return;
+            }
             if (!place.held.isEmpty()) {
                 forwardHeld(promise, place);
             } else {
@@ -90,7 +100,7 @@ public record Forwarding(
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
         // Each answer is a copy of the value, and one packet can bring thousands of watches.
         boolean mayAnswerNow = isDrained && (place.value == null || isSmall(place.value) || !store.isBatchFull());
-        if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
+        if (place.isResolved() && (watch.watcher().isProbe() || (mayAnswerNow && heap.claimsToDrain(watch.target(), place, places)))) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
             places.watch(place, watch.watcher());
@@ -145,7 +155,7 @@ public record Forwarding(
             forward(promise, place, frame);
         } else {
             places.hold(promise, place, frame);
-            if (place.isResolved()) {
+            if (place.isResolved() && heap.claimsToDrain(promise, place, places)) {
                 forwardHeld(promise, place);
             }
         }

@@ -44,6 +44,7 @@ public final class Protocol {
     final Detours detours;
     public final Router router;
     public final Repairing repairing;
+    public final HeapClaims heapClaims;
 
     public Protocol(
             Store store,
@@ -63,6 +64,8 @@ public final class Protocol {
         links = new Links(
                 store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 
+        heapClaims = new HeapClaims(store, settings.caps(), agenda, alarms);
+        gate.lacksHeap = heapClaims::putsOff;
         handles = new Handles(store, links, abandonments, aliases, homes, exports);
         clists = new CLists(store, handles);
         lateCharges = new LateCharges(store, settings.caps(), links);
@@ -100,7 +103,8 @@ public final class Protocol {
                 relay,
                 retirement,
                 unseen,
-                pruning);
+                pruning,
+                heapClaims);
         callIds = new CallIds(store);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);

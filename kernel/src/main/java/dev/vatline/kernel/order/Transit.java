@@ -141,15 +141,13 @@ public final class Transit {
         return answers;
     }
 
-    /** How many copies these would be if they were delivered now. */
-    public long count(List<Copy> copies) {
-        long count = copies.size();
-        if (Copy.hasTickets(copies)) {
-            for (Answer answer : answersTo(copies)) {
-                count += answer.copies().size();
-            }
+    /** The memory for adopting the answers that these copies have gained. */
+    public long weighAnswersTo(List<Copy> copies) {
+        long bytes = 0;
+        for (Answer answer : answersTo(copies)) {
+            bytes += HeapClaims.weigh(answer.copies());
         }
-        return count;
+        return bytes;
     }
 
     void own(long ticket, long holder, long promise) {

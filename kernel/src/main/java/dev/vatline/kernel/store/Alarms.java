@@ -24,7 +24,7 @@ public final class Alarms {
         PARTING,
         /** The vat's {@linkplain TimerLines line} may have timers that are due. */
         LINE,
-        /** The request to the host, at the position in the detail, may pass the gate. */
+        /** The request to the host or the heavy frame, at the position in the detail, may pass the gate. */
         REQUEST
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.stream;
 
+import java.util.function.Predicate;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -132,6 +133,9 @@ public final class Gate {
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
     private final Table<Long> obstacles;
+
+    /** Whether a frame must wait for memory. It is then released as a request that has waited for its host is. */
+    public Predicate<Envelope> lacksHeap = _ -> false;
 
     /** By sender. Each is extended until the link's oldest frame passes. */
     private final Map<Integer, StuckFrames> stuckFrames = new HashMap<>();
@@ -482,7 +486,7 @@ public final class Gate {
             park(envelope, link, splice.ticket(), FOR_SEAM);
             return false;
         }
-        if (!hasWaitedForHost && waitsForHost(envelope)) {
+        if ((!hasWaitedForHost && waitsForHost(envelope)) || lacksHeap.test(envelope)) {
             park(envelope, link, envelope.position(), FOR_HOST);
             return false;
         }

@@ -1,8 +1,9 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.order.HeapClaims;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
-import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.store.Store;
@@ -16,22 +17,14 @@ import java.util.List;
  * references waits before it is read, and a client's request before it runs.
  */
 public final class HeapWaits {
-    private static final long POLL_MILLIS = 10;
-
-    public Pressure pressure = Pressure.NONE;
-
     private final Store store;
     private final Transit transit;
-    private final long nodeBytes;
+    private final HeapClaims heap;
 
-    /** All the node's kernels can take this much at once. */
-    private final long freeBytes;
-
-    HeapWaits(Store store, Caps caps, Transit transit) {
+    HeapWaits(Store store, Protocol protocol) {
         this.store = store;
-        this.transit = transit;
-        nodeBytes = caps.nodeBytes();
-        freeBytes = caps.heapBytes() / 4;
+        transit = protocol.transit;
+        heap = protocol.heapClaims;
     }
 
     /** Whether a vat still lacks the memory for its last turn. It then pauses. */
@@ -42,7 +35,7 @@ public final class HeapWaits {
         boolean waits = !claims(vat.id, vat.awaitedHeapBytes);
         TimeWaits.noteHeapWait(vat, waits, store.timeMillis());
         if (waits) {
-            vat.pauseMillis = POLL_MILLIS;
+            vat.pauseMillis = HeapClaims.POLL_MILLIS;
         }
         return waits;
     }
@@ -52,8 +45,14 @@ public final class HeapWaits {
         if (copies.isEmpty()) {
             return false;
         }
+        // Looking for their answers takes memory too.
+        long ownBytes = HeapClaims.weigh(copies);
+        return putsOff(vat, ownBytes) || (Copy.hasTickets(copies) && putsOff(vat, ownBytes + transit.weighAnswersTo(copies)));
+    }
+
+    private boolean putsOff(Vat vat, long adoptedBytes) {
         // A host passes on what it is given, in a turn that cannot wait.
-        long bytes = (Names.isSystemVat(vat.id) ? 2 : 1) * transit.count(copies) * Caps.REFERENCE_BYTES;
+        long bytes = (Names.isSystemVat(vat.id) ? 2 : 1) * adoptedBytes;
         if (claims(vat.id, bytes)) {
             return false;
         }
@@ -63,16 +62,11 @@ public final class HeapWaits {
 
     /** Whether a session's request of this weight may run now. Unlike turns, requests go on coming when their batch is full. */
     public boolean admitsRequest(long session, long bytes) {
-        return bytes <= freeBytes || (!store.isBatchFull() && claims(session, bytes));
+        return heap.isLight(bytes) || (!store.isBatchFull() && claims(session, bytes));
     }
 
     public boolean claims(long vat, long bytes) {
-        if (bytes <= freeBytes) {
-            return true;
-        }
-        // A batch must follow, to give the memory back.
-        store.noteChange();
-        return pressure.claimsHeap(vat, (int) Math.min(100, Math.ceilDiv(bytes, nodeBytes / 100)));
+        return heap.claims(vat, bytes);
     }
 
     /** About what the entries of a turn's references take. It fetches none of them. */
@@ -83,7 +77,7 @@ public final class HeapWaits {
             references += switch (act) {
                 case Act.Send _, Act.Resolve _ -> 2 * count;
                 case Act.Save save
-                when save.object() == object && count * Caps.REFERENCE_BYTES > freeBytes ->
+                when save.object() == object && !heap.isLight(count * Caps.REFERENCE_BYTES) ->
                     Rules.notSavedBefore(rights, save.state().references()).length;
                 case Act.Await await -> Math.max(count, await.promises().length);
                 case Act.Answer answer -> 2L * answer.outcome().references().length;

@@ -90,7 +90,7 @@ public final class Turns {
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
-        heapWaits = new HeapWaits(store, caps, protocol.transit);
+        heapWaits = new HeapWaits(store, protocol);
         handOuts = new HandOuts(store, caps, continuations, protocol);
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Observer;
@@ -59,6 +60,19 @@ public final class Machine {
                 rig.whenCut.accept(vat);
             }
         });
+        if (rig.has(Weather.SCARCE_HEAP)) {
+            kernel.heed(new Pressure() {
+                @Override
+                public long unclaimedBytes(long shareBytes) {
+                    return 0;
+                }
+
+                @Override
+                public boolean claimsHeap(long claimant, int percent) {
+                    return rig.dice.nextInt(4) > 0;
+                }
+            });
+        }
         use(_ -> {});
     }
 

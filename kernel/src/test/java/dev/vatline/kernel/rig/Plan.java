@@ -12,7 +12,7 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public static Plan of(long seed) {
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
-        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES));
+        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES, Weather.SCARCE_HEAP));
         weather.removeIf(
                 kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
         int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
@@ -31,6 +31,11 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     /** One in three has parked turns too. */
     public Plan withMoves() {
         return (seed % 3 == 0 ? withBugs() : this).also(Weather.MOVES);
+    }
+
+    /** One in four has moves too. */
+    public Plan withScarceHeap() {
+        return (seed % 4 == 0 ? withMoves() : this).also(Weather.SCARCE_HEAP);
     }
 
     private Plan also(Weather kind) {

@@ -149,7 +149,8 @@ public final class RandomRun {
                 throw new AssertionError("these programs always end, but a search found " + Deadlocks.find(rig));
             }
             strike();
-            if (round == lullAt && !plan.weather().isEmpty()) {
+            // A lull stops the wall clock, and so the alarms of work that waits for memory.
+            if (round == lullAt && !plan.weather().isEmpty() && !rig.has(Weather.SCARCE_HEAP)) {
                 checkLull();
             }
         }

@@ -23,5 +23,7 @@ public enum Weather {
     /** Turns are parked at random, and an operator retries them. Only a run that asks for this has it. */
     BUGS,
     /** Vats move among the kernels all the time. Only a run that asks for this has it. */
-    MOVES
+    MOVES,
+    /** Any work with a reference claims memory, and is often refused. Only a run that asks for this has it. */
+    SCARCE_HEAP
 }
