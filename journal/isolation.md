@@ -56,10 +56,10 @@ function API. What went wrong:
   no longer implement a collection or a text, whose size the JDK would believe.
 
 `Sweep`, among the runtime's tests, now calls every allowed JDK method for which it has operands, with 30 ms and a 256 MiB heap.
-That is 4,932 methods; it lacks an operand for 1,793. Its first run of about 24,000 calls found that formatter, and
+Its first run, of about 24,000 calls to 4,932 methods, found that formatter, and
 `copyOfRange` with a length that overflows. Two more seeds, 42,000 calls with G1, found nothing, and the slowest call took 149
-ms. With the formatter forecast, neither did 18,500 calls with the serial collector. A sweep of single calls is evidence, not
-proof.
+ms. With the formatter forecast, neither did 18,500 calls with the serial collector. It now makes the operands that it
+lacked, and [found more](bugs/jdk-calls-that-the-sweep-had-missed.md). A sweep of single calls is evidence, not proof.
 
 ## A runaway turn deposed its leader
 

@@ -129,6 +129,22 @@ public final class Forecast {
         Meter.current().reserve(to - from, Long.BYTES);
     }
 
+    /** A stream over an array does not check its bounds, and {@code readAllBytes} allocates all that they claim. */
+    public static void window(Object array, int offset, int length) {
+        if (array instanceof byte[] bytes) {
+            int claimed = Math.min(offset + length, bytes.length) - offset;
+            bytes(claimed > bytes.length ? claimed : 0);
+        }
+    }
+
+    public static void bytes(int count) {
+        Meter.current().reserve(count, Byte.BYTES);
+    }
+
+    public static void characters(int count) {
+        Meter.current().reserve(count, Character.BYTES);
+    }
+
     private static void reserveText(double characters) {
         if (characters > SHORT_TEXT_CHARACTERS) {
             Meter.current().reserve(characters, BYTES_PER_PRINTED_CHARACTER);

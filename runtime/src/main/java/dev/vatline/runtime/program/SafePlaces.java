@@ -22,10 +22,15 @@ final class SafePlaces {
               jdk.internal.util.(ArraysSupport|DecimalDigits|Preconditions)
             | java.io.(BufferedReader|ByteArray\\w+|InputStream|Reader|String(Reader|Writer))
             | java.security.(MessageDigest|Signature)(Spi)?
+            | sun.security.rsa.RSA(PSS)?Signature
             | javax.crypto.(Cipher|Mac)(Spi)?
             | sun.security.provider.(ByteArrayAccess|DigestBase|DSA|MD\\d|SHA\\d?)
             | org.slf4j.helpers.MessageFormatter
             """, Pattern.COMMENTS);
+
+    private static final String RSA = "sun.security.rsa.RSACore";
+    private static final String RSA_BLINDING = RSA + "$BlindingParameters";
+    private static final Set<String> RSA_ARITHMETIC = Set.of("crtCrypt", "crypt", "priCrypt", "rsa");
 
     /** The JDK keeps its own caches in these, so they are plain only where a program calls them itself. */
     private static final Pattern CONCURRENT_COLLECTIONS =
@@ -51,7 +56,7 @@ final class SafePlaces {
             return null;
         }
         int depth = 0;
-        while (depth < stack.length && isPlain(stack[depth].getClassName())) {
+        while (depth < stack.length && (isPlain(stack[depth].getClassName()) || isRsaArithmetic(stack, depth))) {
             depth++;
         }
         depth = belowOwnCollection(stack, depth);
@@ -99,6 +104,16 @@ final class SafePlaces {
             }
         }
         return false;
+    }
+
+    /** Blinding keeps a cache for the whole process, but makes each new entry outside it. */
+    private static boolean isRsaArithmetic(StackTraceElement[] stack, int depth) {
+        String method = stack[depth].getMethodName();
+        if (stack[depth].getClassName().equals(RSA_BLINDING)) {
+            return method.equals("<init>");
+        }
+        return stack[depth].getClassName().equals(RSA)
+                && (RSA_ARITHMETIC.contains(method) || (depth > 0 && stack[depth - 1].getClassName().equals(RSA_BLINDING)));
     }
 
     private static boolean isPlain(String type) {

@@ -124,6 +124,14 @@ class CostlyCallTest {
             allocated   | big().replaceFirst(".*", "$0".repeat(10_000));
             allocated   | var m = java.util.regex.Pattern.compile(".*").matcher(big()); m.find(); m.appendReplacement(new StringBuilder(), "$0".repeat(10_000));
             allocated   | Arrays.copyOfRange(new long[1], 2_000_000_000, -2_000_000_000);
+            allocated   | new java.io.StringWriter(2_000_000_000);
+            allocated   | new java.io.ByteArrayOutputStream(2_000_000_000);
+            allocated   | new java.io.BufferedReader(new java.io.StringReader(""), 2_000_000_000);
+            allocated   | java.io.Writer out = new java.io.OutputStreamWriter(new java.io.ByteArrayOutputStream()); out.write("", 0, 2_000_000_000);
+            allocated   | java.security.SecureRandom.getSeed(2_000_000_000);
+            allocated   | new java.security.SecureRandom().generateSeed(2_000_000_000);
+            processor   | var key = java.security.KeyFactory.getInstance("RSA").generatePrivate(new java.security.spec.RSAPrivateKeySpec(BigInteger.ONE.setBit(16_383), BigInteger.ONE.setBit(99_000))); var signer = java.security.Signature.getInstance("SHA256withRSA"); signer.initSign(key); signer.sign();
+            allocated   | new java.io.ByteArrayInputStream(new byte[1], -2_000_000_000, 2_000_000_000).readAllBytes();
             allocated   | new BitSet().set(Integer.MAX_VALUE - 1);
             allocated   | ((Cloneable) new ArrayList<>(wide())).toString();
             allocated   | HexFormat.ofDelimiter(big()).formatHex(new byte[2000]);

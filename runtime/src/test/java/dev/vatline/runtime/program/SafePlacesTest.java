@@ -20,6 +20,9 @@ class SafePlacesTest {
             true  | sun.security.provider.SHA2.implCompress com.sun.crypto.provider.HmacCore.engineDoFinal javax.crypto.Cipher.init app.App.run
             false | java.util.HashMap.put java.security.Provider.getService javax.crypto.Cipher.getInstance app.App.run
             true  | java.lang.StringBuilder.append org.slf4j.helpers.MessageFormatter.arrayFormat dev.vatline.runtime.logging.Loggers$Slf4jLogger.lambda app.App.run
+            true  | java.math.BigInteger.modPow sun.security.rsa.RSACore.crtCrypt sun.security.rsa.RSASignature.engineSign app.App.run
+            true  | java.math.BigInteger.modPow sun.security.rsa.RSACore$BlindingParameters.<init> sun.security.rsa.RSACore.getBlindingRandomPair sun.security.rsa.RSACore.priCrypt app.App.run
+            false | java.util.Map.computeIfAbsent sun.security.rsa.RSACore.getBlindingRandomPair sun.security.rsa.RSACore.crtCrypt app.App.run
             false | java.util.HashMap.put java.lang.ClassLoader.loadClass app.App.run
             false | java.util.HashMap.put java.lang.ThreadLocal$ThreadLocalMap.set app.App.run
             false | java.util.HashMap.put java.util.Formatter.<clinit> app.App.run

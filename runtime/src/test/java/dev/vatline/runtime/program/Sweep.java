@@ -1,5 +1,9 @@
 package dev.vatline.runtime.program;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.lang.reflect.Member;
+import java.lang.reflect.Field;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -38,7 +42,7 @@ import java.util.stream.Stream;
 
 /**
  * Calls every JDK method that a program may use, in a deployed program, with the awkward operands of {@code
- * sweep-operands.txt}. It prints each call that exhausted the heap or overran, and exits with 1 if there was one. Run it
+ * sweep-operands.txt}. A type that has none there takes the JDK's constants, and the results of calls that have returned. It prints each call that exhausted the heap or overran, and exits with 1 if there was one. Run it
  * on the test class path with {@code -Xmx256m}. Its arguments are a seed, the calls for each method, and a pattern for
  * the classes' names.
  */
@@ -49,14 +53,26 @@ public final class Sweep {
     private static final ClassDesc CALLS = ClassDesc.of("app.Calls");
     private static final ClassDesc OPERANDS = ClassDesc.of("app.Operands");
 
-    private record Call(Class<?> owner, Executable target, List<Method> operands) {
+    private static final int DERIVED_OPERANDS = 8;
+
+    /** Or the reading of a static field. */
+    private record Call(Class<?> owner, Member target, List<Call> operands) {
+        Class<?> result() {
+            return switch (target) {
+                case Method method -> method.getReturnType();
+                case Field field -> field.getType();
+                default -> owner;
+            };
+        }
+
         @Override
         public String toString() {
-            return owner.getName() + "." + target.getName()
-                    + operands.stream().map(Method::getName).collect(Collectors.joining(", ", "(", ")"));
+            return owner.getSimpleName() + "." + target.getName()
+                    + operands.stream().map(Call::toString).collect(Collectors.joining(", ", "(", ")"));
         }
     }
 
+    private final Map<Class<?>, List<Call>> derived = new LinkedHashMap<>();
     private final Map<String, byte[]> files;
     private final Map<String, Integer> counts = new TreeMap<>();
     private long slowestNanos;
@@ -68,42 +84,72 @@ public final class Sweep {
     public static void main(String[] arguments) throws Exception {
         try (InputStream source = Sweep.class.getResourceAsStream("/sweep-operands.txt")) {
             Sweep sweep = new Sweep(new String(source.readAllBytes(), StandardCharsets.UTF_8));
-            List<Call> calls =
-                    sweep.plan(new Random(Long.parseLong(arguments[0])), Integer.parseInt(arguments[1]), arguments[2]);
-            for (int from = 0; from < calls.size(); from += CALLS_IN_A_JAR) {
-                sweep.run(calls.subList(from, Math.min(calls.size(), from + CALLS_IN_A_JAR)));
-            }
+            sweep.runAll(new Random(Long.parseLong(arguments[0])), Integer.parseInt(arguments[1]), arguments[2]);
             System.out.println(sweep.counts + "; the slowest took " + sweep.slowestNanos / 1_000_000 + " ms");
             System.exit(sweep.counts.containsKey("escaped") ? 1 : 0);
         }
     }
 
-    private List<Call> plan(Random random, int callsEach, String classNames) throws Exception {
-        ClassLoader loader =
-                LoadedProgram.load(Jars.zip(files)).durableClass("app.App").getClassLoader();
-        List<Method> suppliers = Stream.of(loader.loadClass("app.Operands").getMethods())
+    private void runAll(Random random, int callsEach, String classNames) throws Exception {
+        Class<?> operands = LoadedProgram.load(Jars.zip(files)).durableClass("app.App").getClassLoader().loadClass("app.Operands");
+        List<Call> suppliers = Stream.of(operands.getMethods())
                 .filter(method -> Modifier.isStatic(method.getModifiers()))
                 .sorted(Comparator.comparing(Method::getName))
+                .map(method -> new Call(operands, method, List.of()))
                 .toList();
-        Set<Call> calls = new LinkedHashSet<>();
+        List<Call> left = new ArrayList<>();
         for (Class<?> owner : allowedClasses(classNames)) {
-            for (Executable target : allowedMembers(owner)) {
-                List<List<Method>> choices = operandTypes(owner, target).stream()
-                        .map(type -> suppliers.stream()
-                                .filter(supplier -> type.isAssignableFrom(supplier.getReturnType()))
-                                .toList())
-                        .toList();
-                boolean isCallable = choices.stream().noneMatch(List::isEmpty);
-                counts.merge(isCallable ? "methods" : "methods without operands", 1, Integer::sum);
-                for (int i = 0; isCallable && i < callsEach; i++) {
-                    List<Method> operands = choices.stream()
-                            .map(some -> some.get(random.nextInt(some.size())))
-                            .toList();
-                    calls.add(new Call(owner, target, operands));
-                }
+            allowedMembers(owner).forEach(target -> left.add(new Call(owner, target, List.of())));
+            Stream.of(owner.getFields())
+                    .filter(field -> Modifier.isStatic(field.getModifiers())
+                            && AllowList.objection(SourceLines.nameOf(owner), field.getName()) == null
+                            && AllowList.allowsClass(SourceLines.nameOf(field.getType())))
+                    .forEach(field -> derive(new Call(owner, field, List.of())));
+        }
+        for (int before = -1; left.size() != before; ) {
+            before = left.size();
+            List<Call> calls = plan(left, suppliers, random, callsEach);
+            counts.merge("methods", before - left.size(), Integer::sum);
+            for (int from = 0; from < calls.size(); from += CALLS_IN_A_JAR) {
+                run(calls.subList(from, Math.min(calls.size(), from + CALLS_IN_A_JAR)));
             }
         }
+        counts.put("methods without operands", left.size());
+        System.out.println("No operands for " + left.stream().collect(Collectors.groupingBy(call -> call.owner.getName(), TreeMap::new, Collectors.counting())));
+    }
+
+    /** Takes the methods that now have operands out of {@code left}. */
+    private List<Call> plan(List<Call> left, List<Call> suppliers, Random random, int callsEach) {
+        Map<Class<?>, List<Call>> byType = new HashMap<>();
+        Set<Call> calls = new LinkedHashSet<>();
+        left.removeIf(method -> {
+            List<List<Call>> choices = operandTypes(method.owner, (Executable) method.target).stream()
+                    .map(type -> byType.computeIfAbsent(type, _ -> operandsOf(type, suppliers)))
+                    .toList();
+            boolean isCallable = choices.stream().noneMatch(List::isEmpty);
+            for (int i = 0; isCallable && i < callsEach; i++) {
+                List<Call> operands = choices.stream()
+                        .map(some -> some.get(random.nextInt(some.size())))
+                        .toList();
+                calls.add(new Call(method.owner, method.target, operands));
+            }
+            return isCallable;
+        });
         return List.copyOf(calls);
+    }
+
+    private List<Call> operandsOf(Class<?> type, List<Call> suppliers) {
+        List<Call> given = suppliers.stream().filter(call -> type.isAssignableFrom(call.result())).toList();
+        return given.isEmpty()
+                ? derived.keySet().stream().filter(type::isAssignableFrom).flatMap(key -> derived.get(key).stream()).toList()
+                : given;
+    }
+
+    private void derive(Call call) {
+        List<Call> known = derived.computeIfAbsent(call.result(), _ -> new ArrayList<>());
+        if (known.size() < DERIVED_OPERANDS) {
+            known.add(call);
+        }
     }
 
     private void run(List<Call> calls) {
@@ -118,6 +164,7 @@ public final class Sweep {
             String outcome = "returned";
             try {
                 bench.ask(app, "run", index);
+                derive(calls.get(index));
             } catch (Failure failure) {
                 outcome = failure.type().equals("TurnAborted") ? "aborted" : "threw";
             } catch (OutOfMemoryError error) {
@@ -154,6 +201,7 @@ public final class Sweep {
                 Modifier.isAbstract(owner.getModifiers()) ? new Executable[0] : owner.getConstructors();
         return Stream.concat(Stream.of(constructors), Stream.of(owner.getMethods()))
                 .filter(member -> !member.isSynthetic()
+                        && (member.getDeclaringClass() != Object.class || owner == Object.class)
                         && AllowList.objection(name, nameOf(member)) == null
                         && AllowList.objection(typeOf(member), _ -> false) == null
                         && !AllowList.isUnmeteredOverload(
@@ -191,22 +239,30 @@ public final class Sweep {
 
     /** The result is used up too, since a stream or a comparator does its work only then. */
     private static void write(Call call, CodeBuilder code) {
+        push(call, code);
+        if (!call.result().isPrimitive()) {
+            code.invokestatic(OPERANDS, "use", MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)V"));
+        }
+        code.return_();
+    }
+
+    private static void push(Call call, CodeBuilder code) {
         ClassDesc owner = call.owner.describeConstable().orElseThrow();
-        boolean isConstructor = !(call.target instanceof Method);
+        if (!(call.target instanceof Executable target)) {
+            code.getstatic(owner, call.target.getName(), call.result().describeConstable().orElseThrow());
+            return;
+        }
+        boolean isConstructor = !(target instanceof Method);
         if (isConstructor) {
             code.new_(owner).dup();
         }
-        call.operands.forEach(supplier -> code.invokestatic(OPERANDS, supplier.getName(), typeOf(supplier)));
+        call.operands.forEach(operand -> push(operand, code));
         Opcode opcode = isConstructor
                 ? Opcode.INVOKESPECIAL
                 : Modifier.isStatic(call.target.getModifiers())
                         ? Opcode.INVOKESTATIC
                         : call.owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL;
-        code.invoke(opcode, owner, nameOf(call.target), typeOf(call.target), call.owner.isInterface());
-        if (isConstructor || !typeOf(call.target).returnType().isPrimitive()) {
-            code.invokestatic(OPERANDS, "use", MethodTypeDesc.ofDescriptor("(Ljava/lang/Object;)V"));
-        }
-        code.return_();
+        code.invoke(opcode, owner, nameOf(target), typeOf(target), call.owner.isInterface());
     }
 
     private static String nameOf(Executable member) {
