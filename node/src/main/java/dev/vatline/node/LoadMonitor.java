@@ -1,5 +1,11 @@
 package dev.vatline.node;
 
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.base.Versions;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.ReplicaRoom;
+import dev.vatline.node.peer.Lane;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
@@ -15,6 +21,8 @@ import java.util.function.Consumer;
 
 /** Gathers a node's measurements from its loops. */
 final class LoadMonitor {
+    final ReplicaRoom fellows = new ReplicaRoom();
+
     private final Loop control;
     private final Shards shards;
     private final boolean isOn;
@@ -50,8 +58,27 @@ final class LoadMonitor {
         return disk;
     }
 
-    /** Any thread may ask. */
-    long defaultQuotaBytes() {
+    /** For a vat in a kernel that this node leads. Any thread may ask. */
+    long defaultQuotaBytes(Seat seat) {
+        return Math.min(defaultQuotaBytes(), fellows.quotaBytes(seat.replicas()));
+    }
+
+    /** Tells the other replicas of this node's kernels if its disk limits their vats. It is done once a second. */
+    void shareRoom(Self self) {
+        fellows.endPeriod();
+        long bytes = defaultQuotaBytes();
+        if (bytes == Long.MAX_VALUE || self.clusterVersion() < Versions.SECOND) {
+            return;
+        }
+        self.map().liveKernels().stream()
+                .filter(seat -> seat.replicas().contains(self.id()))
+                .flatMap(seat -> seat.holders().stream())
+                .distinct()
+                .filter(node -> node != self.id())
+                .forEach(node -> shards.first().peers.channels().send(node, Lane.LINKS, new PeerMessage.ShortOfRoom(bytes), false));
+    }
+
+    private long defaultQuotaBytes() {
         return disk.defaultQuotaBytes(storage.disk().freeBytes(), storage.disk().totalBytes());
     }
 

@@ -124,7 +124,7 @@ public final class Node implements Acceptor {
                 .toList());
 
         load = new LoadMonitor(machine, shards, tuning.balances());
-        self.setDefaultQuota(load::defaultQuotaBytes);
+        self.setDefaultQuota(kernel -> load.defaultQuotaBytes(self.map().kernel(kernel)));
         PeerRouter peers = shards.first().peers;
         var folder = new OwnFolder(firstLoop, machine.storage(), machine.seed());
         map = new MapSync(
@@ -359,11 +359,19 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public void ticked(NodeLoop loop) {
+            if (loop.equals(shards.first())) {
+                load.shareRoom(self);
+            }
+        }
+
+        @Override
         public void received(Sender sender, PeerMessage.ForNode message) {
             switch (message) {
                 case PeerMessage.OfMap ofMap -> map.received(sender, ofMap);
                 // They come only on the control path, which takes them itself.
                 case PeerMessage.Accusation _, PeerMessage.Dismissal _ -> {}
+                case PeerMessage.ShortOfRoom(long bytes) -> load.fellows.hear(sender.node(), bytes);
                 case PeerMessage.OfClocks ofClocks -> clocks.received(sender, ofClocks);
                 case PeerMessage.Ask(long id, byte[] request) -> {
                     sender.reply(shards.first().peers.channels().here());

@@ -71,6 +71,9 @@ final class NodeLoop implements PeerRouter.Listener {
 
         void moved(ListedMove move);
 
+        /** Once a second, on each loop. */
+        void ticked(NodeLoop loop);
+
         /** Runs {@code then} on the first loop, whatever the answer. */
         void amend(Amendment amendment, Runnable then);
 
@@ -289,6 +292,7 @@ final class NodeLoop implements PeerRouter.Listener {
             retirer.followCharter();
             shedders.keySet().retainAll(replicas.drivers());
             replicas.drivers().forEach(driver -> shedder(driver).tick());
+            outlet.ticked(this);
         }
     }
 

@@ -71,7 +71,7 @@ public interface Topology {
     }
 
     /** How much a vat may have saved, if this node leads it. */
-    default long quotaBytes(String vat) {
+    default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;
     }
 

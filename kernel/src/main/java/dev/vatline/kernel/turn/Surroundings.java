@@ -88,7 +88,7 @@ public interface Surroundings {
     }
 
     /** How much a vat may have saved. It can change at any time. */
-    default long quotaBytes(String vat) {
+    default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;
     }
 }

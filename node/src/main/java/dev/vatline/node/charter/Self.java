@@ -1,5 +1,6 @@
 package dev.vatline.node.charter;
 
+import java.util.function.IntToLongFunction;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
@@ -39,7 +40,7 @@ public final class Self implements Topology {
     private volatile boolean isAlone;
     private volatile List<Denial> denials = List.of();
     private volatile LongSupplier clock = () -> 0;
-    private volatile LongSupplier defaultQuota = () -> Long.MAX_VALUE;
+    private volatile IntToLongFunction defaultQuota = _ -> Long.MAX_VALUE;
     private volatile boolean areAllKeepersUp;
     private volatile long keepersEra;
     private volatile String configuredRegion = "";
@@ -271,12 +272,12 @@ public final class Self implements Topology {
     }
 
     @Override
-    public long quotaBytes(String vat) {
-        return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(defaultQuota::getAsLong);
+    public long quotaBytes(String vat, int kernel) {
+        return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(() -> defaultQuota.applyAsLong(kernel));
     }
 
-    /** Says what a vat that has no quota may save. */
-    public void setDefaultQuota(LongSupplier bytes) {
+    /** Says what a vat that has no quota may save, given its kernel. */
+    public void setDefaultQuota(IntToLongFunction bytes) {
         defaultQuota = bytes;
     }
 

@@ -117,8 +117,8 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
-    public long quotaBytes(String vat) {
-        return topology.quotaBytes(vat);
+    public long quotaBytes(String vat, int kernel) {
+        return topology.quotaBytes(vat, kernel);
     }
 
     @Override

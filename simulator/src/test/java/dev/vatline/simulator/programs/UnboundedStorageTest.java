@@ -276,10 +276,10 @@ class UnboundedStorageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the default quota goes by the leader's disk alone", withExceptions = AssertionError.class)
     void aVatLeavesRoomOnTheSmallerDisksOfItsKernelsFollowers() {
         World three = World.plan().regions("east").start();
-        Client first = three.client("east");
+        // Another kernel would log even the calls that are refused, and a log alone is larger than these disks.
+        Client first = three.clientProcess("first", "east", options -> options.onKernel(0)).client();
         Client second = three.client("east");
         Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
         Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
@@ -296,6 +296,27 @@ class UnboundedStorageTest {
         three.run(Duration.ofSeconds(30));
 
         assertThat(kept.isSettled()).as("the neighbour has answered").isTrue();
+    }
+
+    @Test
+    void oneSmallDiskRefusesNothingAndTwoDoOnlyUntilTheyGrow() {
+        World three = World.plan().regions("east").start();
+        Client owner = three.client("east");
+        Attic attic = owner.await(owner.create("attic", Attic.class, Blueprint.of(Hoarder.class).onKernel(0)));
+        var followers = three.nodes().stream().filter(node -> !node.equals(three.leaderOf(0))).toList();
+        IntStream.range(0, 60).forEach(shelf -> owner.await(attic.keep(shelf, piece(shelf))));
+
+        followers.getFirst().leaveRoom(30L * PIECE_BYTES);
+        three.run(Duration.ofSeconds(10));
+        owner.await(attic.keep(60, piece(60)));
+
+        followers.getLast().leaveRoom(30L * PIECE_BYTES);
+        three.run(Duration.ofSeconds(10));
+        assertThatThrownBy(() -> owner.await(attic.keep(61, piece(61)))).hasMessageStartingWith("OverQuota");
+
+        followers.getLast().leaveRoom(1L << 30);
+        three.run(Duration.ofSeconds(30));
+        owner.await(attic.keep(61, piece(61)));
     }
 
     private Attic atticForFourPieces() {
