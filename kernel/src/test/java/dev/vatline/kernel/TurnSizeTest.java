@@ -167,6 +167,22 @@ class TurnSizeTest {
         assertThat(script.seen).hasSize(120);
     }
 
+    @Test
+    void soAreItsRecipientsPackets() {
+        script.rig.raiseVersion();
+        long owner = script.vat("owner", 1);
+        Machine machine = script.rig.machines.get(1);
+        // A packet is taken whole, and its link's grant bounds it. The turn has 12,000 copies, each with several rows.
+        machine.crawlWithin(5000);
+        try {
+            share("promises", owner, 120);
+        } finally {
+            machine.crawlWithin(Long.MAX_VALUE);
+        }
+
+        assertThat(script.seen).hasSize(120);
+    }
+
     /** Ann gives Bob, in each of many calls, the promise of a list of 100 references that the owner has made. */
     private Outcome share(String kind, long owner, int calls) {
         prepare(kind, owner);

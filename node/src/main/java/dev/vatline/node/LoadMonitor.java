@@ -1,20 +1,20 @@
 package dev.vatline.node;
 
-import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.base.Versions;
-import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.node.charter.Self;
-import dev.vatline.node.load.ReplicaRoom;
-import dev.vatline.node.peer.Lane;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
+import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.ReplicaRoom;
 import dev.vatline.node.load.Speed;
 import dev.vatline.node.load.SpeedProbe;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -75,7 +75,10 @@ final class LoadMonitor {
                 .flatMap(seat -> seat.holders().stream())
                 .distinct()
                 .filter(node -> node != self.id())
-                .forEach(node -> shards.first().peers.channels().send(node, Lane.LINKS, new PeerMessage.ShortOfRoom(bytes), false));
+                .forEach(node -> shards.first()
+                        .peers
+                        .channels()
+                        .send(node, Lane.LINKS, new PeerMessage.ShortOfRoom(bytes), false));
     }
 
     private long defaultQuotaBytes() {

@@ -1,12 +1,12 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.store.Agenda;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Sessions;
+import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.turn.Errors;

@@ -65,9 +65,7 @@ public record Forwarding(
                 long dueMillis = store.timeMillis() + HeapClaims.POLL_MILLIS;
                 // The alarm of an earlier halt may be for the same moment.
                 alarms.cancel(dueMillis, promise);
-                alarms.set(
-                        dueMillis,
-                        new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), promise, 0));
+                alarms.set(dueMillis, new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), promise, 0));
                 return;
             }
             if (!place.held.isEmpty()) {
@@ -100,7 +98,8 @@ public record Forwarding(
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
         // Each answer is a copy of the value, and one packet can bring thousands of watches.
         boolean mayAnswerNow = isDrained && (place.value == null || isSmall(place.value) || !store.isBatchFull());
-        if (place.isResolved() && (watch.watcher().isProbe() || (mayAnswerNow && heap.claimsToDrain(watch.target(), place, places)))) {
+        if (place.isResolved()
+                && (watch.watcher().isProbe() || (mayAnswerNow && heap.claimsToDrain(watch.target(), place, places)))) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
             places.watch(place, watch.watcher());

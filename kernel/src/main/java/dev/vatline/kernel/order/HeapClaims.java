@@ -110,6 +110,8 @@ public final class HeapClaims {
         if (frame instanceof Frame.Resolved resolved) {
             return weigh(resolved.answer().copies());
         }
-        return frame instanceof Frame.Resolve resolve && resolve.resolution() instanceof Answer answer ? weigh(answer.copies()) : 0;
+        return frame instanceof Frame.Resolve resolve && resolve.resolution() instanceof Answer answer
+                ? weigh(answer.copies())
+                : 0;
     }
 }

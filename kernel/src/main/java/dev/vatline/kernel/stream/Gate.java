@@ -1,6 +1,5 @@
 package dev.vatline.kernel.stream;
 
-import java.util.function.Predicate;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -449,11 +449,17 @@ public final class Gate {
     /** Lists some more frames, and returns how far the list is then complete. */
     private long extend(StuckFrames stuck, int sender, long last) {
         Key from = new Key(Position.of(sender, stuck.through + 1), 0);
-        List<Key> keys = parked.keys(from, new Key(Position.of(sender, last + 1), 0), STUCK_FRAMES_AT_ONCE);
+        Key to = new Key(Position.of(sender, last + 1), 0);
+        // One step can ask many times, and must not list a page each time for nothing.
+        List<Key> keys = parked.keys(from, to, 1);
+        if (!keys.isEmpty()
+                && canList(Objects.requireNonNull(parked.peek(keys.getFirst().major(), 0)))) {
+            keys = parked.keys(from, to, STUCK_FRAMES_AT_ONCE);
+        }
         for (Key key : keys) {
             Parked frame = Objects.requireNonNull(parked.peek(key.major(), 0));
             boolean isRelayed = frame.envelope.frame() instanceof MoveFrame.Relayed;
-            if (!isOld(frame) || !frame.followers.isEmpty() || (isRelayed && frame.relayedObject == Names.NONE)) {
+            if (!canList(frame)) {
                 return Position.sequence(key.major()) - 1;
             }
             stuck.add(
@@ -463,6 +469,11 @@ public final class Gate {
         return keys.size() < STUCK_FRAMES_AT_ONCE
                 ? last
                 : Position.sequence(keys.getLast().major());
+    }
+
+    private boolean canList(Parked frame) {
+        boolean isRelayed = frame.envelope.frame() instanceof MoveFrame.Relayed;
+        return isOld(frame) && frame.followers.isEmpty() && !(isRelayed && frame.relayedObject == Names.NONE);
     }
 
     private boolean isOld(Parked frame) {

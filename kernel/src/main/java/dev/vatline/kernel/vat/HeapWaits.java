@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.Protocol;
-import dev.vatline.kernel.order.HeapClaims;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.order.HeapClaims;
+import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Act;
@@ -47,7 +47,8 @@ public final class HeapWaits {
         }
         // Looking for their answers takes memory too.
         long ownBytes = HeapClaims.weigh(copies);
-        return putsOff(vat, ownBytes) || (Copy.hasTickets(copies) && putsOff(vat, ownBytes + transit.weighAnswersTo(copies)));
+        return putsOff(vat, ownBytes)
+                || (Copy.hasTickets(copies) && putsOff(vat, ownBytes + transit.weighAnswersTo(copies)));
     }
 
     private boolean putsOff(Vat vat, long adoptedBytes) {

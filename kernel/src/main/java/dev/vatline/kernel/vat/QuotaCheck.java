@@ -13,7 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses a turn that would grow its vat past its quota. It goes by {@link SavedSizes}, which counts rows where they are written. */
 record QuotaCheck(
-        int kernel, SavedSizes sizes, Vats vats, Heap heap, Continuations continuations, CLists clists, Surroundings surroundings) {
+        int kernel,
+        SavedSizes sizes,
+        Vats vats,
+        Heap heap,
+        Continuations continuations,
+        CLists clists,
+        Surroundings surroundings) {
     /** Deleting much takes steps, so a full vat may still have this many small ones. */
     private static final int FREE_STEPS = 1000;
 

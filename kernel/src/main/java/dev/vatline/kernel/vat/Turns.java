@@ -86,7 +86,8 @@ public final class Turns {
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
-        quotas = new QuotaCheck(store.kernel(), store.savedSizes, effects.vats(), heap, continuations, protocol.clists, surroundings);
+        quotas = new QuotaCheck(
+                store.kernel(), store.savedSizes, effects.vats(), heap, continuations, protocol.clists, surroundings);
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());

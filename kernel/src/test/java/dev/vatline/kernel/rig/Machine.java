@@ -1,10 +1,10 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.wire.session.Principal;

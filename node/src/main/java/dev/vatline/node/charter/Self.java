@@ -1,6 +1,5 @@
 package dev.vatline.node.charter;
 
-import java.util.function.IntToLongFunction;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
@@ -13,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

@@ -71,8 +71,10 @@ record Precaution(String check, List<Integer> operands) {
                 types.get(last).isArray() ? one("hex", 0, last) : one("hex", 0, last - 1, last);
             case "Arrays.toString", "Arrays.deepToString" -> one("printArray", 0);
             case "Arrays.copyOfRange" -> one("copyRange", 1, 2);
-            case "ByteArrayOutputStream.<init>", "SecureRandom.generateSeed", "SecureRandom.getSeed", "StringWriter.<init>" ->
-                types.get(last).equals(CD_int) ? one("bytes", last) : List.of();
+            case "ByteArrayOutputStream.<init>",
+                    "SecureRandom.generateSeed",
+                    "SecureRandom.getSeed",
+                    "StringWriter.<init>" -> types.get(last).equals(CD_int) ? one("bytes", last) : List.of();
             case "ByteArrayInputStream.<init>" -> last == 2 ? one("window", 0, 1, 2) : List.of();
             case "BufferedReader.<init>" -> last == 1 ? one("characters", last) : List.of();
             case "OutputStreamWriter.write", "Writer.write" ->

@@ -113,7 +113,8 @@ final class SafePlaces {
             return method.equals("<init>");
         }
         return stack[depth].getClassName().equals(RSA)
-                && (RSA_ARITHMETIC.contains(method) || (depth > 0 && stack[depth - 1].getClassName().equals(RSA_BLINDING)));
+                && (RSA_ARITHMETIC.contains(method)
+                        || (depth > 0 && stack[depth - 1].getClassName().equals(RSA_BLINDING)));
     }
 
     private static boolean isPlain(String type) {

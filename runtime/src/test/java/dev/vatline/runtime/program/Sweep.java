@@ -1,9 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.lang.reflect.Member;
-import java.lang.reflect.Field;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
@@ -20,6 +16,8 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.net.URI;
@@ -30,6 +28,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +91,10 @@ public final class Sweep {
     }
 
     private void runAll(Random random, int callsEach, String classNames) throws Exception {
-        Class<?> operands = LoadedProgram.load(Jars.zip(files)).durableClass("app.App").getClassLoader().loadClass("app.Operands");
+        Class<?> operands = LoadedProgram.load(Jars.zip(files))
+                .durableClass("app.App")
+                .getClassLoader()
+                .loadClass("app.Operands");
         List<Call> suppliers = Stream.of(operands.getMethods())
                 .filter(method -> Modifier.isStatic(method.getModifiers()))
                 .sorted(Comparator.comparing(Method::getName))
@@ -115,7 +118,10 @@ public final class Sweep {
             }
         }
         counts.put("methods without operands", left.size());
-        System.out.println("No operands for " + left.stream().collect(Collectors.groupingBy(call -> call.owner.getName(), TreeMap::new, Collectors.counting())));
+        System.out.println("No operands for "
+                + left.stream()
+                        .collect(Collectors.groupingBy(
+                                call -> call.owner.getName(), TreeMap::new, Collectors.counting())));
     }
 
     /** Takes the methods that now have operands out of {@code left}. */
@@ -139,9 +145,14 @@ public final class Sweep {
     }
 
     private List<Call> operandsOf(Class<?> type, List<Call> suppliers) {
-        List<Call> given = suppliers.stream().filter(call -> type.isAssignableFrom(call.result())).toList();
+        List<Call> given = suppliers.stream()
+                .filter(call -> type.isAssignableFrom(call.result()))
+                .toList();
         return given.isEmpty()
-                ? derived.keySet().stream().filter(type::isAssignableFrom).flatMap(key -> derived.get(key).stream()).toList()
+                ? derived.keySet().stream()
+                        .filter(type::isAssignableFrom)
+                        .flatMap(key -> derived.get(key).stream())
+                        .toList()
                 : given;
     }
 
@@ -249,7 +260,10 @@ public final class Sweep {
     private static void push(Call call, CodeBuilder code) {
         ClassDesc owner = call.owner.describeConstable().orElseThrow();
         if (!(call.target instanceof Executable target)) {
-            code.getstatic(owner, call.target.getName(), call.result().describeConstable().orElseThrow());
+            code.getstatic(
+                    owner,
+                    call.target.getName(),
+                    call.result().describeConstable().orElseThrow());
             return;
         }
         boolean isConstructor = !(target instanceof Method);

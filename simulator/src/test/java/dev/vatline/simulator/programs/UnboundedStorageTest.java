@@ -279,7 +279,8 @@ class UnboundedStorageTest {
     void aVatLeavesRoomOnTheSmallerDisksOfItsKernelsFollowers() {
         World three = World.plan().regions("east").start();
         // Another kernel would log even the calls that are refused, and a log alone is larger than these disks.
-        Client first = three.clientProcess("first", "east", options -> options.onKernel(0)).client();
+        Client first = three.clientProcess("first", "east", options -> options.onKernel(0))
+                .client();
         Client second = three.client("east");
         Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
         Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
@@ -302,8 +303,11 @@ class UnboundedStorageTest {
     void oneSmallDiskRefusesNothingAndTwoDoOnlyUntilTheyGrow() {
         World three = World.plan().regions("east").start();
         Client owner = three.client("east");
-        Attic attic = owner.await(owner.create("attic", Attic.class, Blueprint.of(Hoarder.class).onKernel(0)));
-        var followers = three.nodes().stream().filter(node -> !node.equals(three.leaderOf(0))).toList();
+        Attic attic = owner.await(
+                owner.create("attic", Attic.class, Blueprint.of(Hoarder.class).onKernel(0)));
+        var followers = three.nodes().stream()
+                .filter(node -> !node.equals(three.leaderOf(0)))
+                .toList();
         IntStream.range(0, 60).forEach(shelf -> owner.await(attic.keep(shelf, piece(shelf))));
 
         followers.getFirst().leaveRoom(30L * PIECE_BYTES);
