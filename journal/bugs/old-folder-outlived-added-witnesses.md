@@ -8,6 +8,6 @@ Found by: an independent test on real nodes.
 
 **Fix.** If a node checks in that both the only keeper's log and its map's file lacked, the folder is old. Each kernel that the node witnessed there then stops, whatever its numbers, and saves that it has lost history. An override ends that.
 The answers before then [cannot be prevented](../losses-with-no-fix.md#a-folder-from-before-the-other-nodes-joined).
-That rule [had two holes](old-folder-outranked-its-witnesses.md), and receipts have replaced it.
+That rule [had two holes](old-folder-outranked-its-witnesses.md), so it stays only for witnesses of 0.4.0.
 
 **Tests.** `ForgottenPastTest.suchAFolderStops*`. `aFolderFromBeforeTheClusterGrewServesNothing` is expected to fail.

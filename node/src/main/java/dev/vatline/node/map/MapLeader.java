@@ -36,6 +36,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +81,7 @@ public final class MapLeader {
     private final LostVersions lost;
     private final FolderIds folderIds;
     private final Set<Integer> reporters = new HashSet<>();
+    private final Set<Integer> strangers = new HashSet<>();
     private boolean mayBeOld = true;
 
     /** Whether its own node's kernels have had their witnesses' word, or an override in its place. */
@@ -163,6 +165,12 @@ public final class MapLeader {
         if (records.isNew() && Replica.isOverrideBetween(0, term)) {
             records.presumeBegun(latest.map().kernels().size());
         }
+    }
+
+    /** Whether the only keeper's log lacked the change that added a node. It is true once for each such node. */
+    boolean meetsStranger(int node) {
+        catchUp();
+        return strangers.remove(node);
     }
 
     /** Stops the kernels of which a witness saw commits that this folder has lost, wherever they are now. Runs {@code then} once that has committed. */
@@ -488,6 +496,10 @@ public final class MapLeader {
         // Only after an override, or a lone keeper's loss of its disk, is the log behind the copy that its node has
         // heard of.
         if (self.charter().version() > latest.version()) {
+            if (isAlone() && !records.isNew()) {
+                IntStream.range(latest.map().nodes().size(), self.map().nodes().size())
+                        .forEach(strangers::add);
+            }
             latest = self.charter();
             lost.suspect();
             latest.changes().forEach(auditLog::add);

@@ -101,6 +101,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private final LostRaise lostRaise;
     private final PeerRouter peers;
     private final Set<Integer> agreeingKeepers = new TreeSet<>();
+    private final int nodesAtStart;
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private boolean hasRoomyFile;
@@ -138,6 +139,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         routes = peers.routes();
         heardMillis = loop.steadyMillis();
         this.peers = peers;
+        nodesAtStart = self.map().nodes().size();
         lostRaise = new LostRaise(loop, storage, self);
         register = new WitnessRegister(loop, storage, self, pasts.hasAnyBegun(), random);
         peers.testify(register.testify(pasts.echoes()));
@@ -227,7 +229,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
                     keeper.remind(pasts.begun());
-                    if (!hearWitnesses(checkIn, keeper)) {
+                    if (!hearWitnesses(sender.node(), checkIn, keeper)) {
                         return;
                     }
                     keeper.reported(sender.node(), checkIn);
@@ -292,7 +294,15 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
-    private boolean hearWitnesses(PeerMessage.CheckIn checkIn, MapLeader keeper) {
+    private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
+        // Release 0.4.0 keeps no receipts. But if both the log and the map's file lacked the node, the folder is old.
+        if (checkIn.testimony().isEmpty() && node >= nodesAtStart && keeper.meetsStranger(node)) {
+            keeper.stopKernels(
+                    checkIn.led().stream()
+                            .filter(each -> each.kind() == Progress.Kind.ECHOED)
+                            .toList(),
+                    this::checkIn);
+        }
         List<Testimony> forgotten = Stream.concat(
                         checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
                 .filter(register::hasForgotten)

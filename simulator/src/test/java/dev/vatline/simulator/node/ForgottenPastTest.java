@@ -9,6 +9,13 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.load.DiskReport;
+import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.peer.Incarnation;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.Progress;
+import dev.vatline.platform.Peer;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -21,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -468,6 +476,45 @@ class ForgottenPastTest {
         commitOnTheKeeper(40);
 
         putBack(Map.of());
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    void soItDoesForAWitnessOfTheLastRelease() {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        byte[] later = world.node("east-1").disk().storage().load(Charter.FILE);
+        Charter charter = Charter.decode(later);
+        var hello = new PeerMessage.Hello(
+                PeerMessage.VERSION,
+                charter.fingerprint(),
+                charter.map().cluster(),
+                "east-0",
+                charter.version(),
+                0,
+                Lane.LINKS,
+                new Incarnation(1, Incarnation.UNKNOWN, List.of()),
+                Incarnation.UNKNOWN);
+        var checkIn = new PeerMessage.CheckIn(
+                List.of(new Progress(0, Progress.Kind.ECHOED, 1, 1)),
+                new byte[0],
+                new byte[0],
+                false,
+                LoadReport.NONE,
+                DiskReport.NONE,
+                1,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
+
+        for (PeerMessage message : List.of(new PeerMessage.CharterCopy(later), checkIn)) {
+            new Probe(world, "east-0", new Peer.Node("east-1"))
+                    .send(hello.encode())
+                    .send(message.encode());
+            world.run(Duration.ofSeconds(2));
+        }
 
         assertNeverServes(0);
     }
