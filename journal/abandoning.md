@@ -100,6 +100,6 @@ for as long as it was refused would run twice in the end.
 | An upgrade or a rollback that waited for a lost kernel | Ends without it. If the program's own shard was lost, all survivors switch if one had, and otherwise none does. They all get one `--reach`, which the command names if they differed. |
 | A call from a lost kernel that fails in a survivor | Listed in `failures`, with no call to retry. |
 | Surviving vats, named sessions and programs | Keep their names. A program whose earlier jars were lost is version 1 again, and upgrades are still checked against what those saved. One that ran only in lost kernels must be deployed again. |
-| A vat that had moved away from a lost kernel | Survives, but references to it or from it may be stranded. If that kernel made it, it cannot move again, and its kernel cannot be retired. A drain chooses another, or none. |
+| A vat that had moved away from a lost kernel | Survives, but references to it or from it may be stranded. If that kernel made it, another [stands in](standing-in.md). Before cluster version 5 none does, so it cannot move, and a drain retires another kernel, or none. |
 | Lost vats and sessions | Vats' names are free, and clients end. |
 | Idempotency keys | A `/call` key or a session's name that a lost kernel may have had is refused with `KeyLost`, new ones too. That lasts for a key's lifetime, or until `abandon --forget-keys`. If the command notes that lost requests still wait, the lifetime starts only at a later `abandon` that finds none. So it does for sessions' names alone, while a lost caller's result is undecided. |

@@ -51,6 +51,11 @@ public record Watcher(
         return new Watcher(kernel, holder, ticket, carrier, ran, path, isSole, times);
     }
 
+    /** Whether its holder is a vat or a session, and no host. */
+    public boolean namesVat() {
+        return holder != Names.NONE && !Names.isPromise(holder) && !Names.isSystemVat(holder);
+    }
+
     /** Whether it only looks for a cycle, and wants no answer. */
     public boolean isProbe() {
         return ticket == Names.NONE;

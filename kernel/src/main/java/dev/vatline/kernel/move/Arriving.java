@@ -90,10 +90,10 @@ public record Arriving(
         if (store.tableOf(Space.STALLS).minors(move.vat, 0, 1).length > 0) {
             parkedTurns.retryAll(vat.program);
         }
-        signal(Names.maker(move.vat), Step.ARRIVED, move, move.source);
+        signal(protocol.homes.recorderOf(move.vat), Step.ARRIVED, move, move.source);
     }
 
-    /** At the vat's birth kernel. */
+    /** At the vat's birth kernel, or its stand-in. */
     void record(MoveFrame.Signal arrived) {
         if (arrived.kernel() != store.kernel()) {
             protocol.homes.point(arrived.vat(), arrived.kernel(), Position.NONE);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatMove;
@@ -94,7 +95,11 @@ public final class Leaving {
             protocol.places.settle(promise, Outcome.Data.NOTHING);
 
         } else {
-            moves.leaving.add(vat, new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise));
+            MoveOut move = new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise);
+            if (store.version() >= Versions.SECOND) {
+                move.recorder = protocol.homes.recorderOf(vat);
+            }
+            moves.leaving.add(vat, move);
         }
     }
 
@@ -207,9 +212,10 @@ public final class Leaving {
                 }
                 case STOPPED -> shipping.sendWaiting(move);
                 case SETTLING -> {
-                    if (move.isRecorded) {
+                    if (move.isRecorded || wasSurveyed(move)) {
                         protocol.homes.stopPointing(move.vat);
-                    } else {
+                    }
+                    if (!move.isRecorded) {
                         protocol.places.settle(move.promise, Outcome.Data.NOTHING);
                     }
                     finish(move, Step.SETTLED);
@@ -296,9 +302,14 @@ public final class Leaving {
         return move.canBeGivenUp() && (isHopeless(move) || protocol.abandonments.awaitsLastRepair());
     }
 
-    /** Whether its birth kernel will never record it. Past the cut, this kernel must then point to the target for good. */
+    /** Whether a repair has told the stand-in of a move that settles unrecorded. If not, this kernel points to the target for good. */
+    private boolean wasSurveyed(MoveOut move) {
+        return store.version() >= Versions.SECOND && !protocol.abandonments.has(move.target);
+    }
+
+    /** Whether it will never be recorded. */
     private boolean isHopeless(MoveOut move) {
-        return protocol.abandonments.has(move.target) || protocol.abandonments.has(Names.maker(move.vat));
+        return protocol.abandonments.has(move.target) || protocol.abandonments.has(move.recorder);
     }
 
     private void giveUp(MoveOut move, String reason) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -181,7 +182,7 @@ public final class Connections {
         Charge charge = debit.charge();
         boolean isCutOff = links.isAbandoned(debit.kernel())
                 || (charge.kernel() != store.kernel()
-                        && (links.isAbandoned(charge.kernel()) || links.isAbandoned(Names.maker(charge.vat()))));
+                        && (links.isAbandoned(charge.kernel()) || links.isAbandoned(store.version() < Versions.SECOND ? Names.maker(charge.vat()) : homes.recorderOf(charge.vat()))));
         if (isCutOff) {
             return;
         }

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.IntPredicate;
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What this kernel knows of where vats have gone. Any kernel can find any object from its name: the object's maker knows
  * its vat, and the vat's maker, its <em>birth kernel</em>, knows where it is. A kernel that a vat only passed through keeps
- * nothing.
+ * nothing. The first surviving kernel <em>stands in</em> for a birth kernel that has been abandoned.
  */
 public final class Homes {
     /** No kernel. */
@@ -66,6 +68,7 @@ public final class Homes {
     }
 
     private final int self;
+    private final Store store;
     private final Mailboxes mailboxes;
     private final Abandonments abandonments;
     private final Aliases aliases;
@@ -88,6 +91,7 @@ public final class Homes {
     Homes(Store store, Mailboxes mailboxes, Abandonments abandonments, Aliases aliases) {
         this.aliases = aliases;
         this.abandonments = abandonments;
+        this.store = store;
         self = store.kernel();
         this.mailboxes = mailboxes;
         vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);
@@ -99,7 +103,37 @@ public final class Homes {
     /** This kernel if the vat is here, or else the one to ask next. */
     public int kernelOf(long vat) {
         Whereabouts row = vats.peek(vat, 0);
-        return aliases.of(row == null ? Names.maker(vat) : row.kernel);
+        if (row != null) {
+            return aliases.of(row.kernel);
+        }
+        int maker = makerOf(vat);
+        if (maker == self || store.version() < Versions.SECOND) {
+            return maker;
+        }
+        // A vat that the stand-in does not know of is lost, or has ended.
+        int recorder = recorderOf(vat);
+        return recorder == self ? maker : recorder;
+    }
+
+    /** The kernel that is told of a vat's moves and of its end: its birth kernel, or the stand-in once that has been given up. */
+    public int recorderOf(long vat) {
+        return birthKernelUnless(abandonments::isRepaired, vat);
+    }
+
+    /** The kernel whose host takes a vat's directory requests. They keep their order because no move changes it. */
+    public int directoryKernelOf(long vat) {
+        if (!abandonments.has(makerOf(vat))) {
+            return Names.maker(vat);
+        }
+        return store.version() < Versions.SECOND ? self : birthKernelUnless(abandonments::has, vat);
+    }
+
+    private int birthKernelUnless(IntPredicate isLost, long vat) {
+        int kernel = makerOf(vat);
+        for (int next = 0; isLost.test(kernel) || aliases.of(kernel) != kernel; next++) {
+            kernel = next;
+        }
+        return kernel;
     }
 
     public boolean isHere(long vat) {
@@ -166,8 +200,20 @@ public final class Homes {
 
     /** Leaves it to the birth kernel to find a vat that has left. */
     public void stopPointing(long vat) {
-        if (makerOf(vat) != self) {
+        if (recorderOf(vat) != self) {
             vats.remove(vat, 0);
+        }
+    }
+
+    void repoint(Repair.Repoint repair) {
+        Whereabouts row = vats.peek(repair.vat(), 0);
+        if (repair.from() != (row == null ? Names.maker(repair.vat()) : aliases.of(row.kernel))) {
+            return;
+        }
+        if (repair.to() == Names.maker(repair.vat())) {
+            vats.remove(repair.vat(), 0);
+        } else {
+            point(repair.vat(), repair.to(), Position.NONE);
         }
     }
 
@@ -277,9 +323,14 @@ public final class Homes {
         return aliases.of(Names.maker(name));
     }
 
+    /** The kernel that must be told when an object or a vat that has moved is gone. */
+    int keeperOf(long name) {
+        return Names.kind(name) == Names.Kind.OBJECT ? makerOf(name) : recorderOf(name);
+    }
+
     private void noteGone(long name) {
         forget(name);
-        if (makerOf(name) != self) {
+        if (keeperOf(name) != self) {
             gone.add(name);
         }
     }

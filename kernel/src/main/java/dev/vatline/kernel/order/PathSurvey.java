@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
@@ -44,30 +45,33 @@ final class PathSurvey {
      *
      * @param path none if its holder can send nothing on it
      * @param movedPromise none unless its holder has moved since it watched
+     * @param isCutOff whether the kernel where it watched is lost, or its holder's birth kernel
      */
-    private record Wait(int kernel, Key watcher, Hop path, long holder, long movedPromise, long ticket) {
+    private record Wait(int kernel, Key watcher, Hop path, long holder, long movedPromise, boolean isCutOff) {
         Wait(int kernel, long holder, long ticket, Hop path) {
-            this(kernel, new Key(holder, ticket), path, holder, Names.NONE, ticket);
+            this(kernel, new Key(holder, ticket), path, holder, Names.NONE, false);
         }
 
-        Repair repair() {
+        long ticket() {
+            return watcher.minor();
+        }
+
+        Repair failure() {
             return movedPromise == Names.NONE
-                    ? new Repair.Answer(holder, ticket)
-                    : new Repair.Tell(holder, movedPromise, ticket);
+                    ? new Repair.Answer(holder, ticket())
+                    : new Repair.Tell(holder, movedPromise, ticket());
         }
 
         long[] pack() {
             return new long[] {
-                kernel, watcher.major(), watcher.minor(), path.name, path.home, holder, movedPromise, ticket
+                kernel, watcher.major(), watcher.minor(), path.name, path.home, holder, movedPromise, isCutOff ? 1 : 0
             };
         }
 
         static Wait unpack(long[] it) {
-            return new Wait((int) it[0], new Key(it[1], it[2]), new Hop(it[3], (int) it[4]), it[5], it[6], it[7]);
+            return new Wait((int) it[0], new Key(it[1], it[2]), new Hop(it[3], (int) it[4]), it[5], it[6], it[7] == 1);
         }
     }
-
-    private static final Key NO_WATCHER = new Key(Long.MAX_VALUE, 0);
 
     private final Set<Integer> abandoned;
     private final PagedKeys places;
@@ -87,7 +91,9 @@ final class PathSurvey {
     private final PagedKeys splices;
     private long forwarderCount;
     private boolean hasLostHostWaiting;
-    private boolean hasLostCallerWaiting;
+
+    /** The vats and sessions that watched from an abandoned kernel, for results that they kept. */
+    private final Set<Long> callers = new HashSet<>();
 
     PathSurvey(Set<Integer> abandoned, Longs.Pages pages) {
         this.abandoned = abandoned;
@@ -134,7 +140,7 @@ final class PathSurvey {
                 // Its answer goes to the kernel where it watched, and from there by way of its vat's birth kernel.
                 boolean isCutOff = entry.origin != kernel
                         && (abandoned.contains(entry.origin) || abandoned.contains(Names.maker(holder)));
-                wait = new Wait(kernel, isCutOff ? NO_WATCHER : wait.watcher, path, holder, handle.name, entry.ticket);
+                wait = new Wait(kernel, wait.watcher, path, holder, handle.name, isCutOff);
             }
             waits.add(wait);
         }
@@ -150,13 +156,17 @@ final class PathSurvey {
     }
 
     void watcher(@Nullable Watcher watcher) {
-        if (watcher != null) {
+        if (watcher == null) {
+            return;
+        }
+        boolean isLost = abandoned.contains(watcher.kernel());
+        // Only its kernel knew whose a bare ticket is.
+        if (!isLost || watcher.holder() != Names.NONE) {
             answer(watcher.holder(), watcher.ticket());
-            if (abandoned.contains(watcher.kernel())) {
-                hasLostHostWaiting |= Names.isSystemVat(watcher.holder());
-                hasLostCallerWaiting |=
-                        watcher.holder() != Names.NONE && !Names.isPromise(watcher.holder()) && !watcher.isSole();
-            }
+        }
+        hasLostHostWaiting |= isLost && Names.isSystemVat(watcher.holder());
+        if (isLost && watcher.holder() != Names.NONE && !Names.isPromise(watcher.holder()) && !watcher.isSole()) {
+            callers.add(watcher.holder());
         }
     }
 
@@ -166,8 +176,8 @@ final class PathSurvey {
     }
 
     /** Whether one owes a result that its lost caller had kept. Nothing tells a session from a vat. */
-    boolean hasLostCallerWaiting() {
-        return hasLostCallerWaiting;
+    boolean hasLostCallerWaiting(HomeSurvey vats) {
+        return !callers.stream().allMatch(vats::hasMovedToSurvivor);
     }
 
     void answer(long holder, long ticket) {
@@ -216,12 +226,13 @@ final class PathSurvey {
         return places.contains(promise);
     }
 
-    /** Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on. */
-    boolean finish(Map<Long, LinkSurvey.SeamState> seams, BiConsumer<Integer, Repair> found) {
-        waits.stream()
-                .filter(wait ->
-                        !watchers.contains(wait.watcher) || (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE))
-                .forEach(wait -> found.accept(wait.kernel, wait.repair()));
+    /**
+     * Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on.
+     *
+     * @param hasStandIn whether answers find their vats without the lost kernels
+     */
+    boolean finish(Map<Long, LinkSurvey.SeamState> seams, boolean hasStandIn, BiConsumer<Integer, Repair> found) {
+        waits.stream().forEach(wait -> review(wait, hasStandIn, found));
         seams.keySet().forEach(this::oldPath);
         Map<Long, Map.Entry<Integer, Repair>> closes = new TreeMap<>();
         boolean mustWait = false;
@@ -232,6 +243,17 @@ final class PathSurvey {
         }
         closes.values().forEach(close -> found.accept(close.getKey(), close.getValue()));
         return mustWait;
+    }
+
+    private void review(Wait wait, boolean hasStandIn, BiConsumer<Integer, Repair> found) {
+        if (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE) {
+            found.accept(wait.kernel, wait.failure());
+        } else if (!watchers.contains(wait.watcher) || (wait.isCutOff && !hasStandIn)) {
+            boolean canAskAgain = hasStandIn && wait.movedPromise != Names.NONE && wait.path.exists();
+            found.accept(
+                    wait.kernel,
+                    canAskAgain ? new Repair.Rewatch(wait.holder, wait.movedPromise, wait.ticket()) : wait.failure());
+        }
     }
 
     /** A close must come behind the path's last call. Returns whether it is too early to send one that is needed. */

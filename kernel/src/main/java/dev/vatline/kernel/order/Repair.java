@@ -32,7 +32,7 @@ public sealed interface Repair {
     /** Drops an undone call that waits for the verdict of a lost caller. */
     record DropUndone(long place) implements Repair {}
 
-    /** Says where a vat is whose birth kernel is lost, to a kernel that has yet to list or drop one of its calls. */
+    /** Before cluster version 5, says where a vat is whose birth kernel is lost, to a kernel that has yet to list or drop one of its calls. */
     record Point(long vat, int home) implements Repair {}
 
     /** Deletes a ticket that a vat left behind before it was lost. */
@@ -61,6 +61,15 @@ public sealed interface Repair {
      * @param hasRelays whether a call that it relayed may be under way. Another of these then says when none is.
      */
     record GiveUp(int kernel, boolean hasRelays) implements Repair {}
+
+    /**
+     * Changes where a kernel sends a vat's frames, unless that has changed since the survey. It needs cluster version 5.
+     * Either kernel may be the vat's lost maker, which stands for no row.
+     */
+    record Repoint(long vat, int from, int to) implements Repair {}
+
+    /** Has a vat that has moved ask again for an answer whose way led through an abandoned kernel. It needs cluster version 5. */
+    record Rewatch(long vat, long promise, long ticket) implements Repair {}
 
     /**
      * Some repairs, to be made together and once.

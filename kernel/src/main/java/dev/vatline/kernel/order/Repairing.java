@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
@@ -108,6 +109,13 @@ public final class Repairing {
                     protocol.homes.point(vat, home, Position.NONE);
                 }
             }
+            case Repair.Repoint repoint -> protocol.homes.repoint(repoint);
+            case Repair.Rewatch(long vat, long promise, long ticket) -> {
+                Entry entry = entryOfVat(vat, promise);
+                if (entry != null && entry.isUnresolved() && entry.ticket == ticket) {
+                    watchAgain(vat, entry);
+                }
+            }
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
                 protocol.homes.remember(object, home);
@@ -142,6 +150,23 @@ public final class Repairing {
             case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
             case Repair.GiveUp(int kernel, boolean hasRelays) -> giveUpOn(kernel, hasRelays);
         }
+    }
+
+    /** The ticket stays the same, since the vat's calls bear it. So the new watcher takes the place of an old one that it meets. */
+    private void watchAgain(long vat, Entry entry) {
+        Handle handle = entry.handle;
+        boolean isOwn = entry.ticket == handle.name;
+        if (!isOwn && protocol.abandonments.has(entry.origin)) {
+            entry.origin = self;
+            protocol.transit.own(entry.ticket, vat, handle.name);
+        }
+        // The watch may be stranded behind a lost call, and then fails while earlier calls still wait.
+        entry.isPinned |= entry.calls > 0;
+        Watcher watcher =
+                isOwn ? Watcher.of(self, vat, entry.ticket) : Watcher.of(entry.origin, Names.NONE, entry.ticket);
+        handle.aside = protocol.links
+                .post(handle.home, Fence.with(handle.followed(), handle.refill), true)
+                .fill(new Frame.Watch(handle.name, false, watcher));
     }
 
     private void pin(long holder, long promise) {

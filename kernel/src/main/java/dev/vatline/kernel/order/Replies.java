@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record Replies(
         Store store,
         Links links,
+        Homes homes,
         Exports exports,
         Handles handles,
         CLists clists,
@@ -200,9 +202,16 @@ public record Replies(
         return onward != null ? onward : packing.answer(vat, known, new Carrier(store.kernel(), Position.NONE));
     }
 
-    /** Sends a watcher its answer, straight to its kernel. */
+    /** Whether a watcher names an abandoned kernel, and a vat that may have left it in time. */
+    private boolean mayHaveEscaped(Watcher watcher) {
+        return links.isAbandoned(watcher.kernel()) && watcher.namesVat() && store.version() >= Versions.SECOND;
+    }
+
+    /** Sends a watcher its answer, straight to its kernel unless that is lost. */
     void answer(Watcher watcher, Function<Carrier, Answer> packer) {
-        Envelope envelope = links.post(watcher.kernel(), Fence.of(watcher.carrier()), true);
+        Envelope envelope = mayHaveEscaped(watcher)
+                ? links.post(homes.kernelOf(watcher.holder()), homes.fenceOf(watcher.holder()), true)
+                : links.post(watcher.kernel(), Fence.of(watcher.carrier()), true);
         Answer answer = packer.apply(Carrier.of(envelope));
         if (watcher.ran() && answer.outcome() instanceof Outcome.Failure failure) {
             answer = new Answer(failure.asRan(), List.of(), answer.via());

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
@@ -62,6 +63,7 @@ public record Shortening(
         if (entry.outcome != null) {
             return false;
         }
+        entry.isPinned &= outcome instanceof Outcome.Failure failure && Errors.isLoss(failure);
         unseen.beforeSettling(entry, outcome, told);
         long[] via = isAnswer && outcome instanceof Outcome.Failure && entry.attention != Entry.Attention.OWED
                 ? Via.NONE

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.store.Store;
+import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Longs;
@@ -75,6 +77,7 @@ public final class Survey extends Tally {
     private final LinkSurvey links = new LinkSurvey();
     private final PathSurvey paths;
     private final ResolverSurvey resolvers;
+    private final HomeSurvey vats;
     private final Map<Integer, Long> lastBatches = new TreeMap<>();
     private final Map<Integer, List<Repair>> repairs = new TreeMap<>();
     private final PagedNumbers homes;
@@ -129,8 +132,14 @@ public final class Survey extends Tally {
     private final Map<Long, Long> addedWeight = new HashMap<>();
     private int kernel;
 
-    /** Whether a call waits that a lost session may have made. Nothing tells it from one whose result a lost vat kept. */
-    private boolean hasLostCalls;
+    /** Those who made a waiting call in a lost kernel. Nothing tells a session from a vat that kept its result. */
+    private final Set<Long> callers = new HashSet<>();
+
+    /** Whether every kernel has the cluster version from which one stands in for lost birth kernels. */
+    private boolean hasStandIn = true;
+
+    /** Whether a stand-in has yet to hear of a move. If a repair told it first, that word could come after the next move's. */
+    private boolean hasLateArrivals;
 
     /** Whether a frame that an abandoned kernel relayed has yet to reach its object. Its sender cannot tell. */
     private boolean hasLateRelays;
@@ -144,6 +153,7 @@ public final class Survey extends Tally {
         this.abandoned = abandoned;
         paths = new PathSurvey(abandoned, pages);
         resolvers = new ResolverSurvey(pages);
+        vats = new HomeSurvey(abandoned);
         homes = new PagedNumbers(pages);
         ownedTickets = new PagedNumbers(pages);
         namedCalls = new PagedNumbers(pages);
@@ -167,6 +177,8 @@ public final class Survey extends Tally {
         readVats.accept(this);
         read(rows);
         links.read(id, rows);
+        vats.read(id, rows);
+        hasStandIn &= Store.versionOf(rows) >= Versions.SECOND;
         lastBatches.put(id, 0L);
         Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
 
@@ -221,6 +233,9 @@ public final class Survey extends Tally {
     /** Ends the survey. Stranded references are renewed if {@code renews} says so, and always if a host has them. */
     public Findings finish(boolean renews) {
         links.underWay().forEach(this::underWay);
+        if (hasStandIn) {
+            vats.finish(this::add);
+        }
         routes.stream().forEach(this::redirect);
         ownedTickets
                 .names()
@@ -231,8 +246,8 @@ public final class Survey extends Tally {
         undecidedCalls.keySet().removeIf(verdicts::contains);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(this, links, paths, this::add);
-        boolean mustWait = weigh() || hasLateRelays || hasLostRelays;
-        mustWait |= paths.finish(links.seams(), this::add);
+        boolean mustWait = weigh() || hasLateRelays || hasLostRelays || hasLateArrivals;
+        mustWait |= paths.finish(links.seams(), hasStandIn, this::add);
         loose.stream().forEach(handle -> announce(handle.major(), (int) handle.minor()));
         for (int id : lastBatches.keySet()) {
             links.abandonedBy(id).forEach((gone, stage) -> {
@@ -273,15 +288,17 @@ public final class Survey extends Tally {
                 isLast && !hasRenewed,
                 stranded,
                 keptEntries,
-                hasLostCalls || paths.hasLostHostWaiting(),
-                paths.hasLostCallerWaiting());
+                !callers.stream().allMatch(vats::hasMovedToSurvivor) || paths.hasLostHostWaiting(),
+                paths.hasLostCallerWaiting(vats));
     }
 
     @Override
     public void waiting(Call call) {
         Watcher watcher = call.reply().watcher();
         paths.watcher(watcher);
-        hasLostCalls |= watcher != null && abandoned.contains(watcher.kernel()) && !watcher.isSole();
+        if (watcher != null && abandoned.contains(watcher.kernel()) && !watcher.isSole()) {
+            callers.add(watcher.namesVat() ? watcher.holder() : Names.NONE);
+        }
         charge(call.context().charge());
     }
 
@@ -440,6 +457,8 @@ public final class Survey extends Tally {
                 follow(kernel, Fence.of(envelope.position()));
                 follow(relayed.kernel(), Fence.of(relayed.position()));
             }
+            case MoveFrame.Signal signal ->
+                hasLateArrivals |= signal.step() == MoveFrame.Step.ARRIVED && vats.hasLostBirthKernel(signal.vat());
             case MoveFrame _ -> {}
             case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
             case Frame.Unseen _, Frame.Debit _, Frame.Inquiry _, Frame.Retired _, Frame.Stranded _, Frame.Renew _ -> {}
@@ -482,7 +501,7 @@ public final class Survey extends Tally {
         if (namer == NOWHERE) {
             add(home, kept);
         } else if (namer != home
-                && abandoned.contains(Names.maker(kept.vat()))
+                && isUnrecorded(kept.vat())
                 && pointers.add(new Key(namer, kept.vat()))) {
             add(namer, new Repair.Point(kept.vat(), home));
         }
@@ -499,7 +518,7 @@ public final class Survey extends Tally {
     private void credit(Charge count) {
         long due = charges.getOrDefault(new Key(count.vat(), count.connection()), Map.of()).entrySet().stream()
                 .filter(charge -> charge.getKey() == count.kernel()
-                        || !(abandoned.contains(charge.getKey()) || abandoned.contains(Names.maker(count.vat()))))
+                        || !(abandoned.contains(charge.getKey()) || isUnrecorded(count.vat())))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
         if (count.bytes() > due) {
@@ -551,7 +570,12 @@ public final class Survey extends Tally {
                 && homes.getOrDefault(object, from) != from
                 && (abandoned.contains(from)
                         || abandoned.contains(Names.maker(object))
-                        || abandoned.contains(Names.maker(vatOf(object, object))));
+                        || isUnrecorded(vatOf(object, object)));
+    }
+
+    /** Whether no kernel can be asked where a vat is. */
+    private boolean isUnrecorded(long vat) {
+        return !hasStandIn && abandoned.contains(Names.maker(vat));
     }
 
     private void announce(long object, int oldHome) {

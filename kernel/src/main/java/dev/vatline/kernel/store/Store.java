@@ -90,6 +90,12 @@ public final class Store {
         return version;
     }
 
+    /** The {@link #version} of a kernel's saved rows. One that has saved nothing has no old form. */
+    public static int versionOf(Rows rows) {
+        byte[] header = rows.get(HEADER_KEY);
+        return header == null ? Versions.OF_RELEASE.newest() : new Decoder(header).count();
+    }
+
     public void raiseVersion(int to) {
         if (to > version) {
             version = to;

@@ -30,7 +30,7 @@ public interface Delivery {
         return "";
     }
 
-    /** The kernel that made the vat, or this one if that has been abandoned. Its host takes all of the vat's requests, so they stay in order when the vat moves. */
+    /** The kernel that made the vat, or its stand-in if that has been abandoned. Its host takes all of the vat's requests, so they stay in order when the vat moves. */
     int birthKernel();
 
     long object();

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.VatMove;
@@ -45,6 +46,9 @@ public final class MoveOut {
     /** What had been sent with the last page of its saved rows so far. */
     public long walkedBytes;
 
+    /** The kernel that is to record the new home. Before cluster version 5 it is always the vat's maker. */
+    public int recorder;
+
     public boolean isRecorded;
 
     /** The last frames of the entries that have been cleared, if they had not passed by then. */
@@ -62,6 +66,7 @@ public final class MoveOut {
         this.id = id;
         this.target = target;
         this.promise = promise;
+        recorder = Names.maker(vat);
     }
 
     public boolean canBeGivenUp() {
@@ -87,6 +92,9 @@ public final class MoveOut {
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
         unpassed.write(out.flag(isRecorded));
         out.names(objects).flag(isSendingHeads);
+        if (recorder != Names.maker(vat)) {
+            out.number(recorder);
+        }
     }
 
     public static MoveOut read(Decoder in) {
@@ -101,6 +109,9 @@ public final class MoveOut {
         move.unpassed = AwaitedFrames.read(in);
         move.objects = in.names();
         move.isSendingHeads = in.flag();
+        if (in.remaining() > 0) {
+            move.recorder = in.count();
+        }
         return move;
     }
 }

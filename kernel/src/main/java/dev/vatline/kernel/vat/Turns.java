@@ -499,7 +499,7 @@ public final class Turns {
 
         @Override
         public int birthKernel() {
-            return protocol.links.isAbandoned(Names.maker(vat.id)) ? store.kernel() : Names.maker(vat.id);
+            return protocol.homes.directoryKernelOf(vat.id);
         }
 
         @Override

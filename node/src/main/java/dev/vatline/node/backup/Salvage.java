@@ -87,7 +87,7 @@ public final class Salvage {
             if (surveys == 1 && !map.unrepaired().isEmpty()) {
                 notes = tools.relist(heirs());
             }
-            send(findings.repairs(), findings.lastBatches(), new Round(map, true));
+            repair(findings);
             tools.repaired(findings);
             brokenPromises += findings.repairs().values().stream()
                     .flatMap(List::stream)
@@ -164,6 +164,14 @@ public final class Salvage {
         return IntStream.range(0, after.size())
                 .mapToObj(shard -> after.get(shard).equals(before.get(shard)) ? -1 : after.get(shard))
                 .toList();
+    }
+
+    /** The first kernel stands in for the lost ones, and must know where their vats are before any other turns to it. */
+    private void repair(Survey.Findings findings) {
+        var repairs = new TreeMap<>(findings.repairs());
+        int standIn = map.liveKernelIds().getFirst();
+        send(repairs.headMap(standIn, true), findings.lastBatches(), new Round(map, true));
+        send(repairs.tailMap(standIn, false), findings.lastBatches(), new Round(map, true));
     }
 
     /** Returns once every kernel has the present map. */

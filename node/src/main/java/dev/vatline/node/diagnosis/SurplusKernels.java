@@ -1,5 +1,6 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
@@ -12,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Chooses the kernels that a drain retires. One cannot be retired if it has a vat that an abandoned kernel made. */
+/** Chooses the kernels that a drain retires. Before cluster version 5, one cannot be retired if it has a vat that an abandoned kernel made. */
 public final class SurplusKernels {
     private SurplusKernels() {}
 
@@ -26,7 +27,7 @@ public final class SurplusKernels {
                 .toArray(Range[]::new);
         Set<Integer> bound = new HashSet<>();
         List<Integer> surplus = charter.kernelsTooManyWithout(node, bound);
-        if (orphans.length == 0 || surplus.isEmpty()) {
+        if (orphans.length == 0 || surplus.isEmpty() || charter.clusterVersion() >= Versions.SECOND) {
             return surplus;
         }
         Probe probe = probes.get();

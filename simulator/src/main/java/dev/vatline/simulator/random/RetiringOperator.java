@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 /** Retires random kernels of a run, into any region, and reopens some. A later one may be the heir of an earlier one. */
 final class RetiringOperator {
     private static final int MOST_KERNELS = 3;
-    private static final int EMPTYING_ROUNDS = 5;
     private static final int MOST_ROUNDS = 30;
     private static final Duration PATIENCE = Duration.ofMinutes(10);
 
@@ -93,7 +92,7 @@ final class RetiringOperator {
         unanswered.forEach(world::await);
     }
 
-    /** A vat whose birth kernel is lost cannot move, so its kernel is kept. */
+    /** Every retirement must end, also if a lost kernel made some of the vats. */
     void finishAfterLoss() {
         awaitAnswers();
         for (int round = 0; round < MOST_ROUNDS; round++) {
@@ -102,14 +101,6 @@ final class RetiringOperator {
                     map.replaced().keySet().stream().filter(map::isBeingRetired).toList();
             if (unfinished.isEmpty()) {
                 return;
-            }
-            for (int kernel : unfinished) {
-                if (map.replaced().get(kernel) instanceof Retiree retiree
-                        && !retiree.isClosed()
-                        && round >= EMPTYING_ROUNDS) {
-                    world.await(
-                            admin.ask(new AdminRequest.Amend(new Amendment.Keep(List.of(retiree.kernel()))), PATIENCE));
-                }
             }
             NewFolders.accept(world, admin, world.await(admin.ask(new AdminRequest.Status())));
             world.run(Duration.ofSeconds(2));

@@ -9,10 +9,26 @@ import dev.vatline.simulator.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
+/** At cluster version 4, a vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
 class DrainsAfterALossTest {
-    private final Site site = Site.large();
+    private final Site site = new Site(World.plan().replicas(1).clusterVersion(4).start());
     private final World world = site.world;
+
+    @Test
+    void onceTheVersionIsRaisedItRetiresItsOwn() {
+        bringFromTheSouth("visitor", 4);
+        site.abandonTheSouth();
+        site.raiseVersion();
+        site.repair();
+
+        List<Integer> surplus = surplusWithout("west-1");
+        site.amend(new Amendment.Drain("west-1"));
+        site.amend(new Amendment.Retire(surplus, ""));
+
+        assertThat(surplus).containsExactly(4);
+        world.runUntil(() -> world.map().hasRemoved("west-1") && world.map().isRetired(4));
+        assertThat(site.writeFrom(1, "visitor", "first")).containsExactly("first");
+    }
 
     @Test
     void aDrainRetiresAnotherKernelThanItsOwnIfThatHasSuchAVat() {

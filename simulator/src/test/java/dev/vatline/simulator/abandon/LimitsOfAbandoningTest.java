@@ -77,7 +77,6 @@ class LimitsOfAbandoningTest {
     private final Site site = Site.small();
 
     @Test
-    @ExpectedToFail(value = "its watch names the kernel that it has left", withExceptions = AssertionError.class)
     void aVatThatALostKernelMadeStillHearsASurvivorsPromise() {
         String name = site.nameInShard(0);
         Deferred<Long> number = site.client.newPromise();
@@ -95,7 +94,6 @@ class LimitsOfAbandoningTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aVatThatALostKernelMadeCanMoveAgain() {
         String name = site.nameInShard(0);
         site.book(name, 2);

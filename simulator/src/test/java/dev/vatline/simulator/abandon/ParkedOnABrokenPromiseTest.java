@@ -62,7 +62,7 @@ class ParkedOnABrokenPromiseTest {
         }
     }
 
-    private final Site site = Site.small();
+    private final Site site = Site.smallAtVersionFour();
     private final World world = site.world;
     private final Client client = site.client;
     private final Deferred<Listener> later = client.newPromise();
@@ -81,6 +81,7 @@ class ParkedOnABrokenPromiseTest {
         bob = client.await(ann.colleague());
         cy = client.await(ann.colleague());
         site.abandonTheSouth();
+        site.raiseVersion();
         world.settle();
         assertThat(world.census().parkedTurns()).isOne();
     }

@@ -136,6 +136,16 @@ final class Site {
         return new Site(World.plan().nodesPerRegion(1).replicas(1).start());
     }
 
+    /** Here a repair breaks each promise for a vat that awaits it by way of a lost kernel. */
+    static Site smallAtVersionFour() {
+        return new Site(World.plan().nodesPerRegion(1).replicas(1).clusterVersion(4).start());
+    }
+
+    void raiseVersion() {
+        amend(new Amendment.Raise(5));
+        world.settle();
+    }
+
     /** Only its name holds the new vat. */
     void create(String name, int kernel) {
         try (Client maker = clientOn(2)) {

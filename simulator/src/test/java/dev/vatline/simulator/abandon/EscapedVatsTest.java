@@ -1,0 +1,171 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.simulator.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A vat was made in the south, or began to wait there, and left before the south was lost. */
+class EscapedVatsTest {
+    interface Teller extends Remote {
+        Promise<Long> number();
+
+        Promise<Void> tell(long number);
+    }
+
+    static final class SlowTeller extends Durable<Void> implements Teller {
+        private final List<Deferred<Long>> asked = new ArrayList<>();
+
+        @Override
+        public Promise<Long> number() {
+            asked.add(newPromise());
+            return asked.getLast().promise();
+        }
+
+        @Override
+        public Promise<Void> tell(long number) {
+            asked.forEach(each -> each.resolver().resolve(number));
+            asked.clear();
+            return Promise.done();
+        }
+    }
+
+    interface Ear extends Remote {
+        Promise<Void> await(Promise<Long> given, Teller teller);
+
+        Promise<List<String>> heard();
+    }
+
+    interface EarSteps {
+        void hear(String kind, Promise<Long> number);
+    }
+
+    static final class Listener extends Durable<EarSteps> implements Ear, EarSteps {
+        private final List<String> heard = new ArrayList<>();
+        private final List<Promise<Long>> kept = new ArrayList<>();
+
+        @Override
+        public Promise<Void> await(Promise<Long> given, Teller teller) {
+            after(given).hear("given", given);
+            kept.add(teller.number());
+            after(kept.getLast()).hear("kept", kept.getLast());
+            Promise<Long> awaited = teller.number();
+            after(awaited).hear("awaited", awaited);
+            return Promise.done();
+        }
+
+        @Override
+        public void hear(String kind, Promise<Long> number) {
+            heard.add(kind + " " + (number.succeeded() ? number.get() : number.failure().orElseThrow().type()));
+        }
+
+        @Override
+        public Promise<List<String>> heard() {
+            return Promise.of(heard);
+        }
+    }
+
+    private Site site;
+    private Teller teller;
+
+    @ParameterizedTest
+    @CsvSource({"6,6,0", "6,6,4", "1,6,4", "6,1,4", "6,0,4"})
+    void itHearsPromisesThatSettleAfterTheLoss(int birth, int watchedIn, int home) {
+        awaitAndLeave(5, birth, watchedIn, home);
+
+        assertThat(site.abandonTheSouth().notes()).noneMatch(note -> note.contains("KeyLost"));
+        tell();
+
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
+        site.tools.assertFinished(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6,6,0", "1,6,4", "6,1,4"})
+    void itAsksAgainForAnswersThatWentToTheLostKernel(int birth, int watchedIn, int home) {
+        awaitAndLeave(5, birth, watchedIn, home);
+        site.world.isolate("south");
+        tell();
+
+        site.abandonTheSouth();
+
+        assertThat(heard()).hasSize(3).contains("given 5", "kept 5");
+        site.tools.assertFinished(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing keeps the outcome of a result that has no place", withExceptions = AssertionError.class)
+    void soItDoesForAResultThatItOnlyAwaited() {
+        awaitAndLeave(5, 6, 6, 4);
+        site.world.isolate("south");
+        tell();
+
+        site.abandonTheSouth();
+
+        assertThat(heard()).contains("awaited 5");
+    }
+
+    @Test
+    void itMovesOnWhileItWaitsAndLeavesNoRowWhenItEnds() {
+        awaitAndLeave(5, 6, 6, 4);
+        site.abandonTheSouth();
+
+        List.of(5, 0, 3, 4, 2).forEach(kernel -> site.move("ear", kernel));
+        site.restart(0);
+        tell();
+
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
+        site.client.await(site.client.end("ear"));
+        site.world.settle();
+        List<Integer> pointing = new ArrayList<>();
+        site.world.kernelIds().forEach(id -> Space.WHEREABOUTS.forEach(site.world.rows(id), (_, _) -> pointing.add(id)));
+        assertThat(pointing).isEmpty();
+    }
+
+    @Test
+    void atVersionFourNothingWaitsForEver() {
+        awaitAndLeave(4, 6, 6, 4);
+
+        site.abandonTheSouth();
+        tell();
+
+        assertThat(heard()).hasSize(3);
+        site.tools.assertFinished(false);
+    }
+
+    private void awaitAndLeave(int version, int birth, int watchedIn, int home) {
+        site = new Site(World.plan().replicas(1).clusterVersion(version).start());
+        teller = site.client.await(site.client.create("teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
+        try (var maker = site.clientOn(2)) {
+            Ear ear = maker.await(maker.create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(birth)));
+            site.move("ear", watchedIn);
+            Teller same = maker.await(maker.lookup("teller", Teller.class));
+            maker.await(ear.await(same.number(), same));
+        }
+        site.move("ear", home);
+    }
+
+    private void tell() {
+        site.client.await(teller.tell(5));
+    }
+
+    private List<String> heard() {
+        site.world.settle();
+        try (var asker = site.clientOn(1)) {
+            return asker.await(asker.lookup("ear", Ear.class).heard());
+        } finally {
+            site.world.settle();
+        }
+    }
+}
