@@ -33,7 +33,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -114,8 +113,8 @@ public final class Survey extends Tally {
     /** What each kernel has been told already, by kernel and object. */
     private final Map<Key, Integer> redirects = new LinkedHashMap<>();
 
-    /** By kernel and object: the rows that lead to objects whose makers are abandoned. Nothing else deletes them. */
-    private final Set<Key> orphans = new HashSet<>();
+    /** By kernel and object: the rows that lead to objects whose makers are abandoned. Nothing else deletes them. True if one names the vat. */
+    private final Map<Key, Boolean> orphans = new HashMap<>();
 
     /** The changes to counts that are under way, each as its receiver and its name. */
     private final Set<Key> changes = new HashSet<>();
@@ -190,7 +189,7 @@ public final class Survey extends Tally {
         for (Space space : List.of(Space.REDIRECTS, Space.DEPARTED_OBJECTS)) {
             space.forEach(rows, (key, _) -> {
                 if (abandoned.contains(Names.maker(key.major()))) {
-                    orphans.add(new Key(id, key.major()));
+                    orphans.merge(new Key(id, key.major()), space == Space.DEPARTED_OBJECTS, Boolean::logicalOr);
                 }
             });
         }
@@ -569,8 +568,12 @@ public final class Survey extends Tally {
         return Names.kind(object) == Names.Kind.OBJECT
                 && homes.getOrDefault(object, from) != from
                 && (abandoned.contains(from)
-                        || abandoned.contains(Names.maker(object))
+                        || (abandoned.contains(Names.maker(object)) && !knowsVatOf(from, object))
                         || isUnrecorded(vatOf(object, object)));
+    }
+
+    private boolean knowsVatOf(int id, long object) {
+        return hasStandIn && orphans.getOrDefault(new Key(id, object), false);
     }
 
     /** Whether no kernel can be asked where a vat is. */
@@ -582,7 +585,9 @@ public final class Survey extends Tally {
         int home = kernelIn(homes, object);
         if (home != NOWHERE && isCutOff(object, oldHome)) {
             for (int id : lastBatches.keySet()) {
-                if (!Objects.equals(home, redirects.put(new Key(id, object), home))) {
+                Integer known = redirects.get(new Key(id, object));
+                if (known == null || (known != home && !knowsVatOf(known, object))) {
+                    redirects.put(new Key(id, object), home);
                     add(id, new Repair.Redirect(Names.NONE, object, home));
                 }
             }
@@ -595,7 +600,7 @@ public final class Survey extends Tally {
      * rows to use. Objects are collected all the time, so it asks for no further survey.
      */
     private void withdrawRedirects() {
-        Set<Key> rows = new TreeSet<>(orphans);
+        Set<Key> rows = new TreeSet<>(orphans.keySet());
         redirects.forEach((row, home) -> {
             if (!abandoned.isEmpty() && !abandoned.contains(home)) {
                 rows.add(row);
