@@ -1,5 +1,9 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.order.Repair;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.order.Survey;
@@ -12,11 +16,11 @@ public final class Surveyor {
     private final Survey survey;
 
     public Surveyor(Set<Integer> abandoned) {
-        this(abandoned, Longs.Pages.IN_HEAP);
+        this(abandoned, Longs.Pages.IN_HEAP, ArrayList::new);
     }
 
-    public Surveyor(Set<Integer> abandoned, Longs.Pages pages) {
-        survey = new Survey(abandoned, pages);
+    public Surveyor(Set<Integer> abandoned, Longs.Pages pages, Supplier<List<Repair>> lists) {
+        survey = new Survey(abandoned, pages, lists);
     }
 
     /** Whether a kernel is in the middle of a move, so that it cannot be read. */

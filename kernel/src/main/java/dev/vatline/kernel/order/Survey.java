@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.Supplier;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
@@ -64,11 +65,19 @@ public final class Survey extends Tally {
             Map<Integer, Long> lastBatches,
             boolean isLast,
             long strandedReferences,
-            List<Repair.Unpin> keptEntries,
+            List<Repair> keptEntries,
             boolean hasLostRequests,
             boolean hasLostCallers) {}
 
-    private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {}
+    private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {
+        long[] pack() {
+            return new long[] {kernel, ticket, isTold ? 1 : 0, repair.holder(), repair.promise()};
+        }
+
+        static Pin unpack(long[] it) {
+            return new Pin((int) it[0], it[1], it[2] == 1, new Repair.Unpin(it[3], it[4]));
+        }
+    }
 
     private static final int NOWHERE = -1;
 
@@ -79,6 +88,7 @@ public final class Survey extends Tally {
     private final HomeSurvey vats;
     private final Map<Integer, Long> lastBatches = new TreeMap<>();
     private final Map<Integer, List<Repair>> repairs = new TreeMap<>();
+    private final Supplier<List<Repair>> lists;
     private final PagedNumbers homes;
     private final Set<Long> endingVats = new HashSet<>();
     private final PagedKeys admittedTickets;
@@ -104,7 +114,7 @@ public final class Survey extends Tally {
     private final Map<Key, Map<Integer, Long>> charges = new HashMap<>();
 
     private final PagedRecords<Grip> grips;
-    private final List<Pin> pins = new ArrayList<>();
+    private final PagedRecords<Pin> pins;
     private final PagedRecords<Grip> routes;
 
     /** Each object, with each home that a handle has for it. Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
@@ -146,9 +156,14 @@ public final class Survey extends Tally {
     /** Whether a frame that was relayed to an abandoned kernel has yet to be stranded. */
     private boolean hasLostRelays;
 
-    /** @param pages for all that it keeps of each promise, object and reference */
-    public Survey(Set<Integer> abandoned, Longs.Pages pages) {
+    /**
+     * @param pages for all that it keeps of each promise, object and reference
+     * @param lists makes the empty lists of its findings, which outlast those pages
+     */
+    public Survey(Set<Integer> abandoned, Longs.Pages pages, Supplier<List<Repair>> lists) {
         super(pages, false);
+        this.lists = lists;
+        pins = new PagedRecords<>(pages, Pin::pack, Pin::unpack);
         this.abandoned = abandoned;
         paths = new PathSurvey(abandoned, pages);
         resolvers = new ResolverSurvey(pages);
@@ -262,14 +277,14 @@ public final class Survey extends Tally {
         }
         counts.forEach(this::credit);
         withdrawRedirects();
-        List<Repair.Unpin> keptEntries = new ArrayList<>();
-        for (Pin pin : pins) {
+        List<Repair> keptEntries = lists.get();
+        pins.stream().forEach(pin -> {
             if (pin.isTold && !paths.hasCalls(pin.ticket)) {
                 add(pin.kernel, pin.repair);
             } else {
                 keptEntries.add(pin.repair);
             }
-        }
+        });
         for (int id : lastBatches.keySet()) {
             links.strandedAt(id).stream()
                     .filter(position -> !followed.contains(position))
@@ -609,10 +624,12 @@ public final class Survey extends Tally {
         rows.removeIf(row -> homes.containsKey(row.minor()));
         Map<Integer, List<Repair>> withdrawals = new TreeMap<>();
         rows.forEach(row -> withdrawals
-                .computeIfAbsent((int) row.major(), _ -> new ArrayList<>())
+                .computeIfAbsent((int) row.major(), _ -> lists.get())
                 .add(new Repair.Redirect(Names.NONE, row.minor(), Collections.min(abandoned))));
-        withdrawals.forEach((id, first) ->
-                repairs.computeIfAbsent(id, _ -> new ArrayList<>()).addAll(0, first));
+        withdrawals.forEach((id, first) -> {
+            first.addAll(repairs.getOrDefault(id, List.of()));
+            repairs.put(id, first);
+        });
     }
 
     private void redirect(Grip grip) {
@@ -653,6 +670,6 @@ public final class Survey extends Tally {
     }
 
     private void add(int to, Repair repair) {
-        repairs.computeIfAbsent(to, _ -> new ArrayList<>()).add(repair);
+        repairs.computeIfAbsent(to, _ -> lists.get()).add(repair);
     }
 }

@@ -83,7 +83,8 @@ public final class Salvage {
         List<String> notes = List.of();
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
-            Survey.Findings findings = surveyAtRest(renews);
+            try (SurveyPages pages = new SurveyPages(SurveyReader.HEAP_BYTES)) {
+            Survey.Findings findings = surveyAtRest(renews, pages);
             if (surveys == 1 && !map.unrepaired().isEmpty()) {
                 notes = tools.relist(heirs());
             }
@@ -91,9 +92,25 @@ public final class Salvage {
             tools.repaired(findings);
             brokenPromises += findings.repairs().values().stream()
                     .flatMap(List::stream)
-                    .filter(Repair.Answer.class::isInstance)
+                    .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
                     .count();
             if (findings.isLast()) {
+notes = Stream.concat(notes.stream(), finish(findings).stream()).toList();
+                return new Report(
+                        notes,
+                        surveys,
+                        brokenPromises,
+                        findings.strandedReferences(),
+                        findings.keptEntries().size());
+}
+            }
+        }
+        throw new BackupException(
+                "after " + MOST_SURVEYS + " surveys, some frames have still not moved; see `vatline status`");
+    }
+
+    /** Has the map record the last repair, and returns any note on the lost keys. */
+    private List<String> finish(Survey.Findings findings) {
                 if (!map.heirs().isEmpty()) {
                     tools.holdLostKeys(findings.hasLostRequests(), findings.hasLostCallers());
                 }
@@ -101,37 +118,27 @@ public final class Salvage {
                 Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
                 // A kernel with the old map would still look for names in the lost shards.
                 reachAll(false);
-                if (findings.hasLostRequests() || findings.hasLostCallers()) {
-                    String held = (findings.hasLostRequests() ? HELD_KEYS : HELD_SESSIONS) + REMEDY;
-                    notes = Stream.concat(notes.stream(), Stream.of(held)).toList();
-                }
-                return new Report(
-                        notes,
-                        surveys,
-                        brokenPromises,
-                        findings.strandedReferences(),
-                        findings.keptEntries().size());
-            }
-        }
-        throw new BackupException(
-                "after " + MOST_SURVEYS + " surveys, some frames have still not moved; see `vatline status`");
-    }
+if (findings.hasLostRequests()) {
+return List.of(HELD_KEYS + REMEDY);
+}
+return findings.hasLostCallers() ? List.of(HELD_SESSIONS + REMEDY) : List.of();
+}
 
-    /** Finds what is to be repaired, and changes nothing. */
+    /** Finds what is to be repaired, and changes nothing. Its findings are in the heap. */
     public Survey.Findings survey(boolean renews) {
         try {
-            return read(renews);
+            return read(renews, new SurveyPages(Long.MAX_VALUE));
         } catch (SurveyReader.InTransit e) {
             throw new BackupException(String.valueOf(e.getMessage()));
         }
     }
 
     /** Has new moves wait, and surveys once those under way have ended. */
-    private Survey.Findings surveyAtRest(boolean renews) {
+    private Survey.Findings surveyAtRest(boolean renews, SurveyPages pages) {
         for (int pauses = 1; pauses <= MOST_PAUSES; pauses++) {
             reachAll(true);
             try {
-                return read(renews);
+                return read(renews, pages);
             } catch (SurveyReader.InTransit _) {
                 tools.pause(PAUSE.multipliedBy(pauses));
             } catch (BackupException e) {
@@ -145,7 +152,7 @@ public final class Salvage {
         return survey(renews);
     }
 
-    private Survey.Findings read(boolean renews) {
+    private Survey.Findings read(boolean renews, SurveyPages pages) {
         Set<Integer> abandoned =
                 map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
         return Snapshot.take(
@@ -153,7 +160,7 @@ public final class Salvage {
                 tools,
                 ids.nextLong(),
                 AdminRequest.Copy.Step.PREPARE,
-                (_, _) -> new SurveyReader(abandoned, renews),
+                (_, _) -> new SurveyReader(abandoned, renews, pages),
                 () -> {});
     }
 

@@ -19,7 +19,7 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         }
     }
 
-    private static final long HEAP_BYTES = 2 << 20;
+    static final long HEAP_BYTES = 2 << 20;
     private static final long HEAP_BYTES_PER_KERNEL = 1 << 20;
 
     private final SurveyPages pages = new SurveyPages(HEAP_BYTES);
@@ -27,8 +27,8 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     private final boolean renews;
     private final Map<Integer, PagedRows> unfinished = new HashMap<>();
 
-    SurveyReader(Set<Integer> abandoned, boolean renews) {
-        surveyor = new Surveyor(abandoned, pages);
+    SurveyReader(Set<Integer> abandoned, boolean renews, SurveyPages forFindings) {
+        surveyor = new Surveyor(abandoned, pages, () -> new PagedRepairs(forFindings));
         this.renews = renews;
     }
 

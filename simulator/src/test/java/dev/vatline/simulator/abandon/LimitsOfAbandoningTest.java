@@ -1,5 +1,7 @@
 package dev.vatline.simulator.abandon;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -28,10 +30,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LimitsOfAbandoningTest {
     interface Hoard extends Remote {
         Promise<Void> make(int promises);
+
+        /** Keeps the results of that many calls. */
+        Promise<Void> ask(Hoard other, int calls);
     }
 
     static final class Hoarder extends Durable<Void> implements Hoard {
         private final Table<Integer, Deferred<Long>> made = table();
+        private final Table<Long, Promise<Void>> asked = table();
+
+        @Override
+        public Promise<Void> ask(Hoard other, int calls) {
+            for (int number = 0; number < calls; number++) {
+                asked.put(uniqueId(), other.make(0));
+            }
+            return Promise.done();
+        }
 
         @Override
         public Promise<Void> make(int promises) {
@@ -146,16 +160,40 @@ class LimitsOfAbandoningTest {
         assertThat(weigher.riseBytes / promises).isLessThan(720);
     }
 
-    /** Weighs the heap whenever the command waits for an answer. */
+    /** Each would take 32 bytes or more as an object. The first two MiB of pages are in the heap. */
+    @Test
+    void itsRepairsNeedNoMemoryForEachBrokenPromise() {
+        int promises = 200_000;
+        Hoard asker = site.client.await(site.client.create(site.nameInShard(0), Hoard.class, Blueprint.of(Hoarder.class).onKernel(0)));
+        Hoard lost = site.client.await(site.client.create(site.nameInShard(1), Hoard.class, Blueprint.of(Hoarder.class).onKernel(2)));
+        site.world.isolate("south");
+        for (int asked = 0; asked < promises; asked += 10_000) {
+            site.client.await(asker.ask(lost, 10_000));
+        }
+        site.loseTheSouth();
+
+        var weigher = new Weigher();
+        weigher.weighsRepairs = true;
+        assertThatThrownBy(() -> new Salvage(site.world.operator("east"), weigher, 1).run(false)).isInstanceOf(CancellationException.class);
+
+        assertThat(weigher.repairs).isGreaterThanOrEqualTo(promises);
+        assertThat(weigher.riseBytes).isLessThan(3 << 20);
+    }
+
+    /** Weighs the heap whenever the command waits for an answer, or else its first repairs, and then stops it. */
     private final class Weigher implements Salvage.Tools {
         private long leastBytes = Long.MAX_VALUE;
         long riseBytes;
+        boolean weighsRepairs;
+        long repairs;
 
         @Override
         public AdminReply await(CompletableFuture<AdminReply> reply) {
+if (!weighsRepairs) {
             long bytes = Heap.liveBytes();
             leastBytes = Math.min(leastBytes, bytes);
             riseBytes = Math.max(riseBytes, bytes - leastBytes);
+}
             return site.tools.await(reply);
         }
 
@@ -176,7 +214,11 @@ class LimitsOfAbandoningTest {
 
         @Override
         public void repaired(Survey.Findings findings) {
-            site.tools.repaired(findings);
+repairs = findings.repairs().values().stream().mapToLong(List::size).sum();
+long bytes = Heap.liveBytes();
+findings.repairs().clear();
+riseBytes = bytes - Heap.liveBytes();
+throw new CancellationException();
         }
     }
 }
