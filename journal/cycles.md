@@ -52,6 +52,16 @@ On three real nodes and eight cores of a busy machine, `cycles` took 4.5 s for 1
 The graphs [need not fit in the heap](bugs/search-gave-up-at-full-size.md). What a search costs calls has not been measured.
 A ring with a timer that always sets another is alive.
 
+## While a kernel is down
+
+From cluster version 5 the search leaves out kernels that have no leader. Their weight is unexplained, so what they hold stays alive. Three more things could hide in them.
+
+| Hidden | So |
+|---|---|
+| A call or an addition of weight that such a kernel has yet to send, or to relay as a handle's old home | A name is alive if one of its handles has that home, or follows a position of that sender. |
+| A call that another kernel relayed to it | The target of every unconfirmed relay is alive. |
+| A cause that passes through it, from after one kernel's cut to before another's | The search fails if a kernel hears from it between preparing and cutting. |
+
 ## Promises that wait for each other through steps
 
 Ann's step awaits Bob's result, and his awaits the promise that hers would resolve. No frame goes round, so nothing found that, and both waited for ever.

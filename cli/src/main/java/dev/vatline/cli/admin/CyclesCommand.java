@@ -36,15 +36,22 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
     @Option(names = "--collect", description = "Collect the objects now, and break one promise of each deadlock.")
     private boolean collects;
 
+    private boolean isPartial;
+
     @Override
     Cycles gather(Probe probe) {
         var search = new Cycles.Search(
                 new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 2);
-        return collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
+        Cycles found = collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
+isPartial = !probe.silentKernels().isEmpty();
+return found;
     }
 
     @Override
     void print(Cycles found) {
+if (isPartial) {
+say("This leaves out whatever the kernels that did not answer may have a part in.");
+}
         say(
                 found.groupCount() == 0
                         ? "No object is kept alive only by a cycle."
@@ -68,6 +75,9 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
 
     @Override
     int exitCode(Cycles found) {
+if (isPartial) {
+return ExitCode.SOFTWARE;
+}
         return collects || found.groupCount() + found.deadlockCount() == 0 ? ExitCode.OK : ATTENTION;
     }
 }

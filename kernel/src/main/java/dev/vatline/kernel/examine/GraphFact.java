@@ -1,5 +1,8 @@
 package dev.vatline.kernel.examine;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import dev.vatline.kernel.store.Key;
 
 /** What one row of a consistent cut says about which objects are alive, or what waits for what. See {@link ObjectGraph} and {@link WaitGraph}. */
@@ -17,8 +20,9 @@ public sealed interface GraphFact {
      * A c-list entry for an object, or for a settled promise.
      *
      * @param outcome what the promise's value mentions
+     * @param ways the kernels that may have a frame which its handle follows
      */
-    record Held(long holder, long name, long weight, long mentions, long[] outcome) implements GraphFact {}
+    record Held(long holder, long name, long weight, long mentions, long[] outcome, Optional<List<Integer>> ways) implements GraphFact {}
 
     /** What an object's fields, or one row of its tables, mention. */
     record Mentioned(long owner, long[] names) implements GraphFact {}
@@ -29,6 +33,23 @@ public sealed interface GraphFact {
     /** A step with no timeout, which runs once {@code missing} of its waits have ended. */
     record Step(Key node, long vat, long missing) implements GraphFact {}
 
-    /** Some of a node's parts go on only if another node does. */
-    record Waits(Key node, Key on, long parts) implements GraphFact {}
+    /** Some of a node's parts go on only if another node does. A resolver's weight has {@code ways}, as in {@link Held}. */
+    record Waits(Key node, Key on, long parts, Optional<List<Integer>> ways) implements GraphFact {
+        public Waits(Key node, Key on, long parts) {
+            this(node, on, parts, Optional.empty());
+        }
+    }
+
+    /** What must be assumed beside this fact if a cut lacks some kernels, since the frames in those cannot be seen. */
+    default Optional<Alive> doubtWithout(List<Integer> absent) {
+        return switch (this) {
+            case Held held when leadsThrough(held.ways, absent) -> Optional.of(new Alive(held.name));
+            case Waits waits when leadsThrough(waits.ways, absent) -> Optional.of(new Alive(waits.node.major()));
+            default -> Optional.empty();
+        };
+    }
+
+    private static boolean leadsThrough(Optional<List<Integer>> ways, List<Integer> kernels) {
+        return ways.isPresent() && !Collections.disjoint(ways.get(), kernels);
+    }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.Optional;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.GraphFact;
@@ -28,6 +29,7 @@ public final class GraphRows {
             return List.of();
         }
         long weight = handle.wholeWeight();
-        return List.of(new GraphFact.Held(holder, handle.name, weight, entry.mentions, outcome));
+        Optional<List<Integer>> ways = Names.isPromise(handle.name) ? Optional.empty() : Optional.of(handle.ways());
+        return List.of(new GraphFact.Held(holder, handle.name, weight, entry.mentions, outcome, ways));
     }
 }

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -106,6 +108,12 @@ public final class Handle {
         if (aside != Position.NONE && links.isKnownPassed(home, aside)) {
             aside = Position.NONE;
         }
+    }
+
+    /** The kernels that may have a frame which it follows: its home, and the senders of those frames. */
+    List<Integer> ways() {
+        IntStream senders = Arrays.stream(Fence.with(followed(), refill)).mapToInt(Position::sender);
+        return IntStream.concat(IntStream.of(home), senders).distinct().boxed().toList();
     }
 
     void write(Encoder out) {

@@ -30,6 +30,11 @@ public final class FrameScan {
         this.self = self;
     }
 
+    /** The object of a frame that this kernel has relayed, and that has yet to reach it, or {@code Names.NONE}. */
+    public long relayedObject(Decoder parked) {
+        return Gate.Parked.read(self, parked).relayedObject();
+    }
+
     public List<Envelope> parked(Decoder in) {
         return Gate.Parked.read(self, in).all();
     }

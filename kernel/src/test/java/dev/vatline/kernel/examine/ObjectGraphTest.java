@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -18,7 +19,7 @@ class ObjectGraphTest {
     void aCycleWhoseCountsAddUpIsAliveWhileItsVatMoves(boolean moves) {
         ObjectGraph graph = new ObjectGraph(Longs.Pages.IN_HEAP);
         for (long object : List.of(ANN, BOB)) {
-            graph.add(0, new GraphFact.Held(VAT, object, 5, 1, new long[0]));
+            graph.add(0, new GraphFact.Held(VAT, object, 5, 1, new long[0], Optional.empty()));
             graph.add(0, new GraphFact.Counted(object, VAT, 5));
             graph.add(0, new GraphFact.Mentioned(object, new long[] {object == ANN ? BOB : ANN}));
         }

@@ -116,8 +116,12 @@ public sealed interface AdminRequest {
         }
     }
 
-    /** One step of a search for cycles, for the kernel's leader in this term. Gets {@link AdminReply.Scanned}. */
-    record Scan(int kernel, int term, long search, Copy.Step step) implements AdminRequest {}
+    /**
+     * One step of a search for cycles, for the kernel's leader in this term. Gets {@link AdminReply.Scanned}.
+     *
+     * @param absent the kernels that take no part. Before cluster version 5 there are none.
+     */
+    record Scan(int kernel, int term, long search, Copy.Step step, Optional<List<Integer>> absent) implements AdminRequest {}
 
     /** Empties objects that a search has found unreachable. Gets {@link AdminReply.Decided}, for the first so many. */
     record Collect(int kernel, long[] objects) implements AdminRequest {}

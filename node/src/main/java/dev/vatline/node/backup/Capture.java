@@ -48,6 +48,7 @@ public final class Capture {
     private long lastConfirmed = NONE;
     private long heardNanos;
     private @Nullable View view;
+    private List<Integer> absent = List.of();
     private boolean isSearch;
     private boolean withholds;
     private @Nullable Runnable resumeClients;
@@ -73,8 +74,18 @@ public final class Capture {
         return view == null ? NONE : backup;
     }
 
-    /** Comes before the kernel is given a packet that has this stamp. */
-    public void meet(long stamp, KernelDriver driver) {
+    /**
+     * Comes before the kernel is given a packet that has this stamp. A kernel that takes no part stamps nothing, and may pass
+     * on what another did after its cut. So a search fails if one of those is heard too soon.
+     */
+    public void meet(int sender, long stamp, KernelDriver driver) {
+        if (view == null && !absent.isEmpty() && absent.contains(sender)) {
+            end();
+        }
+        meet(stamp, driver);
+    }
+
+    private void meet(long stamp, KernelDriver driver) {
         if (stamp != NONE && stamp == backup && view == null) {
             if (withholds && resumeClients == null) {
                 withhold(driver);
@@ -114,7 +125,10 @@ public final class Capture {
     public void scan(AdminRequest.Scan request, KernelDriver driver, Consumer<AdminReply> reply) {
         var copy = new AdminRequest.Copy(request.kernel(), request.search(), request.step());
         Consumer<AdminReply> then = answer -> {
-            isSearch |= answer instanceof AdminReply.Done && isStart(request.step());
+            if (answer instanceof AdminReply.Done && isStart(request.step())) {
+isSearch = true;
+absent = request.absent().orElse(List.of());
+}
             reply.accept(
                     switch (answer) {
                         case AdminReply.Done _ -> new AdminReply.Scanned(0, 0, List.of());
@@ -196,6 +210,7 @@ public final class Capture {
         }
         view = null;
         isSearch = false;
+        absent = List.of();
         backup = NONE;
         resumeClients();
         answer(new AdminReply.Refused("its leader has changed or stopped"));

@@ -99,7 +99,7 @@ public record Cycles(
         }
     }
 
-    /** The largest {@code limit} groups. It needs every kernel, since any of them could hold the one live reference. */
+    /** The largest {@code limit} groups. It misses whatever one of the probe's silent kernels may have a part in. */
     public static Cycles find(Probe probe, Search search, int limit) {
         try (GraphCut cut = GraphCut.read(probe, search)) {
             return describe(probe, cut, limit, (_, _) -> {});

@@ -1,5 +1,6 @@
 package dev.vatline.node.diagnosis;
 
+import java.util.Optional;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.kernel.examine.WaitGraph;
@@ -23,6 +24,7 @@ final class GraphCut implements AutoCloseable {
     private final Probe probe;
     private final long id;
     private final Map<Integer, Integer> terms;
+    private final List<Integer> absent;
     private final Map<Integer, Long> partsRead = new HashMap<>();
     private final Map<Integer, Long> rowsRead = new HashMap<>();
 
@@ -37,6 +39,7 @@ final class GraphCut implements AutoCloseable {
         this.terms = terms;
         this.probe = probe;
         this.id = id;
+        absent = probe.kernels().stream().filter(kernel -> !terms.containsKey(kernel)).toList();
         pages = new GraphPages(search.heapBytes(), search.folder());
         graph = new ObjectGraph(pages);
         waits = new WaitGraph(pages);
@@ -47,7 +50,7 @@ final class GraphCut implements AutoCloseable {
         pages.close();
     }
 
-    /** Throws {@link IllegalStateException} unless every kernel took part. If a leader changes and the cut is lost, it starts again. */
+    /** Leaves out the kernels that have no leader, and throws {@link IllegalStateException} unless all others took part. If a leader changes and the cut is lost, it starts again. */
     static GraphCut read(Probe probe, Cycles.Search search) {
         SplittableRandom ids = new SplittableRandom(search.random());
         Map<Integer, Integer> terms = probe.currentTerms();
@@ -65,16 +68,14 @@ final class GraphCut implements AutoCloseable {
     }
 
     private static GraphCut read(GraphCut cut) {
-        List<Integer> leaderless = cut.probe.kernels().stream()
-                .filter(kernel -> !cut.terms.containsKey(kernel))
-                .toList();
-        if (!leaderless.isEmpty()) {
-            throw new IllegalStateException("every kernel must answer, and these do not: " + leaderless);
+        if (!cut.absent.isEmpty() && !cut.probe.maySearchInPart()) {
+            throw new IllegalStateException("every kernel must answer, and these do not: " + cut.absent);
         }
         try {
             List.of(Step.PREPARE, Step.CUT, Step.CONFIRM).forEach(cut::askAll);
             cut.checkKernels();
             cut.askAll(Step.READ);
+            cut.probe.countAsSilent(cut.absent);
             return cut;
         } catch (RuntimeException failure) {
             cut.close();
@@ -87,14 +88,14 @@ final class GraphCut implements AutoCloseable {
     /** Asks the kernels in turn, so that none waits long, and each again for as long as it has rows to read. */
     private void askAll(Step step) {
         QuestionQueue queue = probe.queue(KERNELS_AT_ONCE);
-        probe.kernels().forEach(kernel -> ask(kernel, step, queue));
+        probe.kernels().stream().filter(terms::containsKey).forEach(kernel -> ask(kernel, step, queue));
         queue.run();
     }
 
     private void ask(int kernel, Step step, QuestionQueue queue) {
         Integer standIn = step == Step.READ ? standIns.get(kernel) : null;
         AdminRequest request = standIn == null
-                ? new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step)
+                ? new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step, Optional.of(absent))
                 : resumption(kernel, standIn);
         queue.add(() -> probe.askLater(kernel, request), reply -> {
             if (step == Step.READ && take(kernel, reply)) {
@@ -124,12 +125,17 @@ final class GraphCut implements AutoCloseable {
             throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
         }
         for (GraphFact fact : part.facts()) {
-            graph.add(kernel, fact);
-            waits.add(kernel, fact);
+            add(kernel, fact);
+            fact.doubtWithout(absent).ifPresent(doubt -> add(kernel, doubt));
         }
         rowsRead.merge(kernel, (long) part.rows(), Long::sum);
         probe.noteRows(part.rows());
         return part.rows() > 0;
+    }
+
+    private void add(int kernel, GraphFact fact) {
+        graph.add(kernel, fact);
+        waits.add(kernel, fact);
     }
 
     private boolean isNext(int kernel, AdminReply reply) {

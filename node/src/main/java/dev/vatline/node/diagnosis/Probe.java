@@ -371,6 +371,16 @@ public final class Probe {
                 : List.of();
     }
 
+    /** Whether every node can take part in a search that lacks some kernels. */
+    boolean maySearchInPart() {
+        return reports.clusterVersion() >= Versions.SECOND;
+    }
+
+    /** Asks these kernels nothing more. */
+    void countAsSilent(List<Integer> kernels) {
+        silent.addAll(kernels);
+    }
+
     QuestionQueue queue(int atOnce) {
         return new QuestionQueue(waiter::await, atOnce);
     }

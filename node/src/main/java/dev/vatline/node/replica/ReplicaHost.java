@@ -287,7 +287,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     public void deliver(PeerMessage.LinkPacket link, boolean isFinal, Consumer<KernelDriver> first) {
         KernelDriver running = driver;
         if (running != null) {
-            capture.meet(link.stamp(), running);
+            capture.meet(link.from(), link.stamp(), running);
             first.accept(running);
             running.receive(link.from(), link.packet(), isFinal, link.sureMillis());
         }

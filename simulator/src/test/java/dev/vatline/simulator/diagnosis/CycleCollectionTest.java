@@ -1,5 +1,9 @@
 package dev.vatline.simulator.diagnosis;
 
+import dev.vatline.node.Tuning;
+import dev.vatline.simulator.SimulatedNode;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,6 +130,79 @@ class CycleCollectionTest {
     }
 
     @Test
+    void onlyARingThatAnAbsentKernelHoldsOutlivesASearchWithoutIt() {
+        startWithLoneReplicas(5);
+        Ring held = ringOf(0, 1);
+        client.await(vats.get(2).hold(held, Ring.Grip.FIELD));
+        client.release(held);
+        client.release(ringOf(0, 1));
+        world.settle();
+        world.leaderOf(2).crash();
+
+        assertThat(collect(operator)).isEqualTo(2);
+
+        world.heal();
+        vats.get(2).pass(baton(4, 0));
+        client.await(vats.get(2).hold(vats.get(2), Ring.Grip.FIELD));
+        assertAllGoneAfter(1);
+    }
+
+    /** The call goes to the old home of its target, and from there to that vat's birth kernel, which is 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aCallThatAnAbsentKernelIsRelayingKeepsItsRingAlive(int oldHome) {
+        startWithLoneReplicas(5);
+        move("v2", oldHome);
+        Ring member = ringOf(0, 2);
+        move("v2", 1);
+        // A new leader has no hint of the new home.
+        world.leaderOf(0).crash();
+        world.heal();
+        world.settle();
+        SimulatedNode relay = world.leaderOf(2);
+        world.network().freeze(relay.host(), world.leaderOf(1).host());
+        member.pass(baton(4, 0));
+        client.release(member);
+        world.run(Duration.ofSeconds(1));
+        relay.crash();
+
+        assertThat(collect(operator)).isZero();
+
+        assertThat(client.await(vats.getFirst().finishes())).as("the call still waits").isZero();
+        world.heal();
+        assertAllGoneAfter(1);
+    }
+
+    @Test
+    void aSearchFailsIfAnAbsentKernelIsHeardBeforeTheCut() {
+        startWithLoneReplicas(5);
+        world.leaderOf(2).crash();
+        boolean[] isBack = {false};
+        Administration slow = (request, patience) -> {
+            if (request instanceof AdminRequest.Scan scan && scan.step() == AdminRequest.Copy.Step.CUT && !isBack[0]) {
+                isBack[0] = true;
+                world.heal();
+                client.await(vats.get(2).finishes());
+            }
+            return operator.ask(request, patience);
+        };
+
+        Probe probe = probe(slow);
+        var _ = catchThrowable(() -> Cycles.collect(probe, new Cycles.Search(1, 1 << 24), 0));
+
+        assertThat(isBack[0]).isTrue();
+        assertThat(probe.silentKernels()).as("those that a finished search left out").isEmpty();
+    }
+
+    @Test
+    void atVersionFourEveryKernelMustAnswer() {
+        startWithLoneReplicas(4);
+        world.leaderOf(2).crash();
+
+        assertThatThrownBy(() -> collect(operator)).hasMessageContaining("every kernel must answer");
+    }
+
+    @Test
     void powerCanFailAtAnyRequestOfACollection() {
         boolean hasFailed = true;
         for (int doomed = 1; hasFailed; doomed++) {
@@ -186,6 +263,22 @@ class CycleCollectionTest {
         world = plan.nodesPerRegion(1).spreadReplicas().start();
         client = world.client("east");
         operator = world.operator("west");
+        makeVats();
+    }
+
+    private void startWithLoneReplicas(int version) {
+        world = World.plan().regions("east").nodesPerRegion(4).replicas(1).clusterVersion(version).tuning(Tuning.DEFAULT.withoutDiversions()).start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0)).client();
+        operator = world.operator("east");
+        makeVats();
+    }
+
+    private void move(String vat, int kernel) {
+        client.await(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)));
+        world.settle();
+    }
+
+    private void makeVats() {
         dice = world.random();
         vats = IntStream.range(0, VATS)
                 .mapToObj(vat -> client.create(
@@ -198,8 +291,12 @@ class CycleCollectionTest {
 
     /** A member in kernel 1 of a ring of two, which only the client holds. */
     private Ring ring() {
+        return ringOf(1, 2);
+    }
+
+    private Ring ringOf(int first, int second) {
         List<Ring> members = List.of(
-                client.await(vats.get(1).member()), client.await(vats.get(2).member()));
+                client.await(vats.get(first).member()), client.await(vats.get(second).member()));
         client.await(members.get(0).hold(members.get(1), Ring.Grip.FIELD));
         client.await(members.get(1).hold(members.get(0), Ring.Grip.ROWS));
         client.release(members.get(1));

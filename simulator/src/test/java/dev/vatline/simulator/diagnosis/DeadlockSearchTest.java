@@ -142,7 +142,6 @@ class DeadlockSearchTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the search needs every kernel to answer", withExceptions = IllegalStateException.class)
     void itEndsADeadlockWhileAKernelThatHasNoPartInItIsDown() {
         World world = World.plan().regions("east").nodesPerRegion(4).replicas(1).start();
         Client client = world.clientProcess("caller", "east", options -> options.onKernel(0))

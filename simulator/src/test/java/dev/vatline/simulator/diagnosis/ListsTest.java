@@ -260,7 +260,10 @@ class ListsTest {
         office.world.client("east").end("bob");
         assertThat(cycles().cycles()).isEmpty();
         office.world.leaderOf(2).crash();
-        assertThatThrownBy(this::cycles).hasMessageContaining("every kernel must answer");
+        office.pause();
+        var probe = office.probe();
+        assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 10).cycles()).isEmpty();
+        assertThat(probe.silentKernels()).containsExactly(2);
     }
 
     private Cycles cycles() {
