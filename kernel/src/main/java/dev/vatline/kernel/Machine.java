@@ -421,7 +421,10 @@ final class Machine implements Kernel {
     @Override
     public boolean repair(Repair.Batch batch) {
         hosting.moving.hold(batch.holdsMoves());
-        return protocol.repairing.apply(batch);
+        if (batch.repairs().stream().noneMatch(Repair.Rescue.class::isInstance)) {
+            hosting.moving.giveUpRescue();
+        }
+        return protocol.repairing.apply(batch, hosting.moving::rescue);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import dev.vatline.kernel.move.RescuedRows;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
@@ -66,6 +67,7 @@ public final class Hosting {
     public final Decisions decisions;
     public final CycleBreaking cycles;
     public final Moving moving;
+    public final RescuedRows rescuedRows;
     public final Emptying emptying;
     public final VatMeters meters;
     private final Supplier<Stream<Unanswered>> unanswered;
@@ -171,6 +173,7 @@ public final class Hosting {
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
                 protocol.router,
                 vatRows.pageBytes);
+        rescuedRows = new RescuedRows(store, moves, vatRows, continuations, protocol);
         emptying = new Emptying(vats, moves, moving);
     }
 

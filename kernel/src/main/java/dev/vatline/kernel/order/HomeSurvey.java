@@ -40,6 +40,10 @@ final class HomeSurvey {
         });
     }
 
+    Set<Long> moved() {
+        return homes.keySet();
+    }
+
     boolean hasMovedToSurvivor(long vat) {
         return homes.containsKey(vat);
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.Predicate;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
@@ -51,14 +52,20 @@ public final class Repairing {
         }
     }
 
-    /** Returns false, and changes nothing, if other repairs have been made since the batch's survey. */
-    public boolean apply(Repair.Batch batch) {
+    /** Returns false, and changes nothing, if other repairs have been made since the batch's survey.
+     *
+     * @param rescuer takes a step of a rescue, or returns false to refuse its batch
+     */
+    public boolean apply(Repair.Batch batch, Predicate<Repair.Rescue> rescuer) {
         if (batch.repairs().isEmpty()) {
             return true;
         }
         long last = Objects.requireNonNullElse(lastBatch.peek(0, 0), 0L);
         if (last != batch.previous()) {
             return last == batch.id();
+        }
+        if (batch.repairs().getFirst() instanceof Repair.Rescue rescue && !rescuer.test(rescue)) {
+            return false;
         }
         lastBatch.put(0, 0, batch.id());
         for (Repair repair : batch.repairs()) {
@@ -109,6 +116,7 @@ public final class Repairing {
                     protocol.homes.point(vat, home, Position.NONE);
                 }
             }
+            case Repair.Rescue _ -> {}
             case Repair.Repoint repoint -> protocol.homes.repoint(repoint);
             case Repair.Rewatch(long vat, long promise, long ticket) -> {
                 Entry entry = entryOfVat(vat, promise);

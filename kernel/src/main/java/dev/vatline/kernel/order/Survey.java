@@ -59,6 +59,8 @@ public final class Survey extends Tally {
      * @param keptEntries the broken promises' entries that must stay for now, each as the repair that a later survey gives
      * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
      * @param hasLostCallers whether one has yet to settle a result whose key a lost session may have kept
+     * @param movedVats the surviving vats that have ever moved
+     * @param untouched the abandoned kernels that no survivor has given up yet
      */
     public record Findings(
             Map<Integer, List<Repair>> repairs,
@@ -67,7 +69,7 @@ public final class Survey extends Tally {
             long strandedReferences,
             List<Repair> keptEntries,
             boolean hasLostRequests,
-            boolean hasLostCallers) {}
+            boolean hasLostCallers, Set<Long> movedVats, List<Integer> untouched) {}
 
     private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {
         long[] pack() {
@@ -303,7 +305,11 @@ public final class Survey extends Tally {
                 stranded,
                 keptEntries,
                 !callers.stream().allMatch(vats::hasMovedToSurvivor) || paths.hasLostHostWaiting(),
-                paths.hasLostCallerWaiting(vats));
+                paths.hasLostCallerWaiting(vats), vats.moved(), abandoned.stream().filter(this::isUntouched).sorted().toList());
+    }
+
+    private boolean isUntouched(int gone) {
+        return lastBatches.keySet().stream().allMatch(id -> links.abandonedBy(id).get(gone) == Stage.WAITING);
     }
 
     @Override

@@ -190,11 +190,11 @@ public record Restore(Path folder, Manifest manifest) {
         }
     }
 
-    private static boolean isStoppedCopy(Path folder) {
+    static boolean isStoppedCopy(Path folder) {
         return Files.exists(folder.resolve(BackupFolder.STOPPED_MANIFEST));
     }
 
-    private void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {
+    void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {
         manifest.kernels().get(kernel).readRows(BackupFolder.kernelFile(folder, kernel), action, bytesRead);
     }
 }
