@@ -6,6 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
+| Services | A lane still renews its reference to its queue. That reference leads through the service's last kernel if a node of 0.4.0 moved it, or one of its own calls was at the gate then. If that kernel is lost before the next call, a later call could run without that one. |
 
 ## Could stop, wait or leak
 

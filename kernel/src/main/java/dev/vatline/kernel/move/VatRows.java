@@ -175,7 +175,9 @@ public final class VatRows {
     CopiedRow read(byte[] key) {
         Space space = Space.of(key);
         if (space != Space.OBJECT_ROWS) {
-            return new CopiedRow(key, store.tableOf(space).encoded(Key.of(key)));
+            Key id = Key.of(key);
+            byte[] row = store.tableOf(space).encoded(id);
+            return new CopiedRow(key, space == Space.ENTRIES ? protocol.retirement.forTarget(id.major(), id.minor(), row) : row);
         }
         byte[] value = scanned.get(ByteBuffer.wrap(key));
         return new CopiedRow(

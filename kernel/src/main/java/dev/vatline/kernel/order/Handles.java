@@ -132,6 +132,16 @@ public final class Handles {
         return export != null && export.vat == vat;
     }
 
+    /** Turns an arriving vat's idle handle for its own object, so that its calls to itself need no other kernel. */
+    void bringAlong(long vat, Handle handle) {
+        if (Names.kind(handle.name) == Names.Kind.OBJECT
+                && handle.followed().length == 0
+                && handle.refill == Position.NONE
+                && isOwn(vat, handle)) {
+            handle.home = self;
+        }
+    }
+
     /** Breaks a new entry if the last one was {@linkplain #keepStranded stranded or broken}. */
     void restoreStranded(long vat, Entry entry) {
         Outcome.Failure cut = exports.takeCut(vat, entry.handle.name);
@@ -223,10 +233,17 @@ public final class Handles {
 
     /** Turns a handle to where its object was last heard to be. It must have weight. */
     void steer(Handle handle) {
-        int home = homes.hint(handle.name);
+        int home = hintFor(handle);
         if (home != Homes.NOWHERE && !abandonments.has(home)) {
             redirect(handle, home);
         }
+    }
+
+    /** A hint may be from before its object came here. */
+    private int hintFor(Handle handle) {
+        int home = homes.hint(handle.name);
+        boolean leadsAway = home != Homes.NOWHERE && home != self && home != handle.home;
+        return leadsAway && exports.isHere(handle.name) ? self : home;
     }
 
     /** Whether {@link #steered} can change any copy. */
@@ -298,7 +315,7 @@ public final class Handles {
         if (arrived.home == handle.home || Names.kind(handle.name) == Names.Kind.RESOLVER) {
             return arrived.fence();
         }
-        int home = homes.hint(handle.name);
+        int home = handle.home == self && exports.isHere(handle.name) ? self : hintFor(handle);
         if (home == Homes.NOWHERE) {
             home = arrived.home == self || arrived.home != homes.makerOf(copy.name()) ? arrived.home : handle.home;
         }

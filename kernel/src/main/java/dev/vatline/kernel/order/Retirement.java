@@ -114,11 +114,25 @@ public final class Retirement {
         retire(vat, entry, false);
     }
 
+    /** An entry's row as a vat's target is sent it. One for the vat's own object loses the positions that have passed here. */
+    public byte @Nullable [] forTarget(long vat, long name, byte @Nullable [] row) {
+        if (row == null || Names.kind(name) != Names.Kind.OBJECT) {
+            return row;
+        }
+        Entry entry = Decoder.whole(row, handles::readEntry);
+        if (!handles.isAtHome(entry.handle) || !handles.isOwn(vat, entry.handle)) {
+            return row;
+        }
+        entry.handle.prune(links);
+        return entry.encode();
+    }
+
     /** Stores an entry that a vat's source has copied, or removes it if {@code row} is null. */
     public void putCopy(long vat, long name, byte @Nullable [] row, int source) {
         Entry entry = row == null ? null : Decoder.whole(row, handles::readEntry);
         if (entry != null) {
             entry.arriveFrom(source);
+            handles.bringAlong(vat, entry.handle);
         }
         clists.putCopy(vat, name, entry);
         if (entry != null && entry.mentions == 0) {

@@ -1,5 +1,10 @@
 package dev.vatline.simulator.abandon;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import java.util.ArrayList;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +51,36 @@ class ServicesAfterALossTest {
         client.serve(name, Echo.class, Promise::of);
         assertThat(client.await(client.lookup(name, Echo.class).echo("late"))).isEqualTo("late");
         assertThatThrownBy(() -> client.await(result)).hasMessageContaining("outcome unknown");
+    }
+
+    /** The east last heard that it was in the south. In the west, its own reference last went there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatHasLeftTheLostKernelDropsNoCall(boolean returnsEast) {
+        String name = site.nameInShard(0);
+        client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of("east")));
+        Echo lane = client.await(client.lookup(name, Echo.class));
+        site.move(name, 2);
+        var _ = lane.echo("first");
+        site.world.settle();
+        site.move(name, 1);
+        site.world.isolate("south");
+        if (returnsEast) {
+            client.await(site.startMove(name, 0));
+        }
+        var _ = lane.echo("second");
+        site.world.run(Duration.ofSeconds(1));
+        site.abandonTheSouth();
+        var _ = lane.echo("third");
+
+        List<String> heard = new ArrayList<>();
+        client.serve(name, Echo.class, text -> {
+            heard.add(text);
+            return Promise.of(text);
+        });
+        site.world.run(Duration.ofSeconds(10));
+
+        assertThat(heard).containsExactly("first", "second", "third");
     }
 
     private Promise<String> callNew(String name, String region) {
