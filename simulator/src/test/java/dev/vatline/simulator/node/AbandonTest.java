@@ -151,7 +151,10 @@ class AbandonTest {
 
     interface Echo extends Remote {
         /** Has another object of its vat keep a reference to it. */
-        Promise<Void> hold();
+        Promise<Void> hold(Echo echo);
+
+        /** Has the echo that it holds hold itself. */
+        Promise<Void> giveBack();
 
         /** Calls itself, and lets that other object go. */
         void callAndLetGo();
@@ -165,6 +168,8 @@ class AbandonTest {
 
     interface Holder extends Remote {
         Echo held();
+
+        Promise<Void> giveBack();
     }
 
     static final class Dave extends Durable<Void> implements Holder {
@@ -178,6 +183,11 @@ class AbandonTest {
         public Echo held() {
             return echo;
         }
+
+        @Override
+        public Promise<Void> giveBack() {
+            return echo.hold(echo);
+        }
     }
 
     static final class Carol extends Durable<Void> implements Echo {
@@ -185,9 +195,14 @@ class AbandonTest {
         private long calls;
 
         @Override
-        public Promise<Void> hold() {
-            holders.add(newHolder());
+        public Promise<Void> hold(Echo echo) {
+            holders.add(export(Holder.class, new Dave(echo)));
             return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> giveBack() {
+            return holders.getFirst().giveBack();
         }
 
         @Override
@@ -216,15 +231,15 @@ class AbandonTest {
     void aVatsCallToItselfIsStrandedBehindOneThatWasLostOnADetour() {
         Echo carol = client.await(
                 client.create("carol", Echo.class, Blueprint.of(Carol.class).onKernel(6)));
-        client.await(carol.hold());
+        Echo ann = client.await(client.create("ann", Echo.class, Blueprint.of(Carol.class).onKernel(3)));
+        client.await(ann.hold(carol));
         move("carol", 3);
+        restartLeaderOf(3);
+        client.await(ann.giveBack());
         assertThat(client.await(carol.count())).isEqualTo(1);
         world.run(Duration.ofSeconds(5));
-        // A new leader has not heard of the move, so Carol's own reference leads to her old kernel.
-        SimulatedNode home = world.leaderOf(3);
-        home.crash();
-        home.restart();
-        world.settle();
+        // A new leader has not heard of the move, so the reference that Carol was given leads to her old kernel.
+        restartLeaderOf(3);
         world.isolate("south");
         carol.callAndLetGo();
 
@@ -236,6 +251,14 @@ class AbandonTest {
         tools.start().run(true);
         assertThat(client.await(carol.callSelf())).as("the lost call never ran").isEqualTo(2);
         world.assertTablesEmpty();
+    }
+
+    private void restartLeaderOf(int kernel) {
+        world.settle();
+        SimulatedNode leader = world.leaderOf(kernel);
+        leader.crash();
+        leader.restart();
+        world.settle();
     }
 
     @Test
