@@ -45,6 +45,19 @@ Nothing that is left differs, so the call cannot be had back. The kernel waits, 
 If another kernel had a frame from the lost commit, the whole kernel stops, since [nothing says which vats ran in it](bugs/a-contradicted-kernel-stays-down.md). That shows that no node can pick the
 untouched vats. An operator may know them, and can [rescue them](rescuing-vats.md).
 
+## A neighbour that ran ahead of two lost disks
+
+Kernel K sends a batch early to kernel N, which runs it and then a client's call. N's nodes lose power, two of K's disks are destroyed, and K is overridden without the batch.
+
+1. Those two disks had stored it. N heard so, and answered its client.
+2. It never reached a follower, and N answered nobody.
+
+N must keep its turns in the first. If it keeps them in the second, it contradicts K, which then stops for good though no commit was lost. Only N's memory differed.
+N could save that a batch is final before it answers, but on a majority that costs the round trip which running ahead exists to avoid. On its leader's disk alone it would cover only a power cut, and was not built.
+
+Calling an overridden kernel's missing batches final was tried. `RunAheadTest.anOverrideOfAKernel*`, the first history, then passed, and `anOverriddenKernelGoesOn*`, the second, lost the kernel.
+So N still undoes its turns, and K's leader logs a warning that names it.
+
 ## A destroyed region, or a lone replica's disk
 
 The west is cut off, confirms a call, and is destroyed.
@@ -107,4 +120,4 @@ Both saved the same name. One program can have both lines, and nothing saved say
 
 ## Tests
 
-`ForgottenPastTest` has the folder from before others joined and the empty witness, `LostCommitsTest` the rest of the first six, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
+`ForgottenPastTest` has the folder from before others joined and the empty witness, `RunAheadTest` the neighbour, `LostCommitsTest` the other lost commits, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.

@@ -1,5 +1,8 @@
 package dev.vatline.node.ahead;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.vatline.log.Replica;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Output;
 import dev.vatline.log.Leadership;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's part in running ahead, whether it leads or follows. */
 public final class RunAhead {
+    private static final Logger LOG = LoggerFactory.getLogger(RunAhead.class);
+
     /** The replica, and the kernel that runs on it. */
     public interface Host {
         /** Opens the kernel on a leadership whose commits are final. */
@@ -115,6 +120,14 @@ public final class RunAhead {
     public void take(Sender sender, Inquiry inquiry) {
         if (leading != null) {
             leading.recall(inquiry.term());
+            if (Replica.isOverrideBetween((int) inquiry.term(), (int) leading.term)
+                    && fates.isDead(new BatchId(fates.kernel, inquiry.term(), inquiry.number()))) {
+                LOG.warn(
+                        "Kernel {} must undo its last turns, since they followed a batch that kernel {} lacks after an override."
+                                + " If that batch was on two lost disks, those turns may have been confirmed",
+                        inquiry.from(),
+                        fates.kernel);
+            }
         }
         fates.take(sender.node(), inquiry);
     }

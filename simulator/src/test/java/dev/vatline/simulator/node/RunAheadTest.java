@@ -300,6 +300,31 @@ class RunAheadTest {
         assertANeighboursCallOutlivesAnOverride(_ -> {});
     }
 
+    /** The disks that are left look as they do above, but here the batch never left its leader's node for a follower. */
+    @Test
+    void anOverriddenKernelGoesOnIfItsNeighbourRanABatchThatWasNeverStored() {
+        warm();
+        Client caller = westernClientOn(4);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        List<Station> rest = List.of(caller.await(caller.lookup("station-5", Station.class)));
+        caller.await(sender.visit(rest));
+        world.settle();
+        SimulatedNode follower = holdersOf(4).getLast();
+        List<SimulatedNode> neighbours = holdersOf(5);
+        SimulatedNode leader = world.leaderOf(4);
+        var cuts = holdersOf(4).stream().filter(node -> node != leader).map(node -> world.network().freeze(leader.host(), node.host())).toList();
+        var _ = sender.visit(rest);
+        world.run(Duration.ofMillis(60));
+        follower.losePower();
+        cuts.forEach(cut -> cut.mend());
+        neighbours.forEach(SimulatedNode::losePower);
+        neighbours.forEach(SimulatedNode::restart);
+
+        goOnFrom(follower, List.of(4, 1, 7));
+
+        assertThat(client.await(client.lookup("station-4", Station.class).visits())).isPositive();
+    }
+
     /** Kernel 5 hears that a batch of kernel 4 is final, answers a later call, and loses power before it has saved that news. */
     private void assertANeighboursCallOutlivesAnOverride(Consumer<SimulatedNode> toSurvivorBeforeTheBatch) {
         warm();
