@@ -1,15 +1,15 @@
 package dev.vatline.kernel;
 
-import dev.vatline.kernel.order.Repair;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Supplier;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Reads the rows of the surviving kernels, one at a time, and finds their repairs. See {@link Survey}. */
 public final class Surveyor {

@@ -58,8 +58,8 @@ final class CycleCollector {
                     new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
             Cycles found = Cycles.collect(probe, search, SHOWN);
             node.skippedSearch = probe.silentKernels().isEmpty()
-                ? Optional.empty()
-                : Optional.of("only in kernels " + probe.silentKernels() + ", which did not answer");
+                    ? Optional.empty()
+                    : Optional.of("only in kernels " + probe.silentKernels() + ", which did not answer");
             long objects = found.objectCount();
             if (found.deadlockCount() > 0) {
                 LOG.warn(

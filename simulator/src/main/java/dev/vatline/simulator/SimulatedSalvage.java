@@ -116,7 +116,8 @@ public final class SimulatedSalvage implements Salvage.Tools {
     @Override
     public void repaired(Survey.Findings findings) {
         world.trace().note("a survey has found " + findings);
-        keptEntries = findings.keptEntries().stream().map(Repair.Unpin.class::cast).toList();
+        keptEntries =
+                findings.keptEntries().stream().map(Repair.Unpin.class::cast).toList();
         if (stopsEarly) {
             throw new Interrupted();
         }

@@ -1,8 +1,5 @@
 package dev.vatline.cli.admin;
 
-import picocli.CommandLine.ArgGroup;
-import dev.vatline.node.backup.VatRescue;
-import java.nio.file.Path;
 import dev.vatline.api.Failure;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
@@ -12,12 +9,14 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Salvage;
+import dev.vatline.node.backup.VatRescue;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -82,8 +82,9 @@ public final class AbandonCommand implements Callable<Integer> {
                 names = "--rescue",
                 required = true,
                 paramLabel = "VAT",
-                description = "Save this vat of a kernel that has lost history. Repeat it for others. Name only vats that did"
-                        + " not run in the lost commits: any other could do that work twice.")
+                description =
+                        "Save this vat of a kernel that has lost history. Repeat it for others. Name only vats that did"
+                                + " not run in the lost commits: any other could do that work twice.")
         List<String> vats = List.of();
 
         @Option(
@@ -110,7 +111,8 @@ public final class AbandonCommand implements Callable<Integer> {
         }
         try (VatRescue rescue = new VatRescue(rescued.folder, rescued.vats, charter)) {
             if (!lost.contains(rescue.kernel) && !charter.map().isAbandoned(rescue.kernel)) {
-                throw new IllegalArgumentException("the copy is of kernel " + rescue.kernel + ", which is not to be abandoned");
+                throw new IllegalArgumentException(
+                        "the copy is of kernel " + rescue.kernel + ", which is not to be abandoned");
             }
             return abandon(lost, rescue);
         }
@@ -172,10 +174,8 @@ public final class AbandonCommand implements Callable<Integer> {
     private Salvage.Report salvage(@Nullable VatRescue rescue) {
         try {
             var salvage = new Salvage(
-                            operator.client(),
-                            new Tools(operator.cluster.operatorOptions()),
-                            new SecureRandom().nextLong());
-return rescue == null ? salvage.run(renews) : salvage.run(renews, rescue);
+                    operator.client(), new Tools(operator.cluster.operatorOptions()), new SecureRandom().nextLong());
+            return rescue == null ? salvage.run(renews) : salvage.run(renews, rescue);
         } catch (BackupException | Failure e) {
             throw new IllegalStateException("the repairs are not finished, so run `vatline abandon` again: "
                     + Labels.printable(String.valueOf(e.getMessage())));

@@ -43,15 +43,15 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
         var search = new Cycles.Search(
                 new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 2);
         Cycles found = collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
-isPartial = !probe.silentKernels().isEmpty();
-return found;
+        isPartial = !probe.silentKernels().isEmpty();
+        return found;
     }
 
     @Override
     void print(Cycles found) {
-if (isPartial) {
-say("This leaves out whatever the kernels that did not answer may have a part in.");
-}
+        if (isPartial) {
+            say("This leaves out whatever the kernels that did not answer may have a part in.");
+        }
         say(
                 found.groupCount() == 0
                         ? "No object is kept alive only by a cycle."
@@ -75,9 +75,9 @@ say("This leaves out whatever the kernels that did not answer may have a part in
 
     @Override
     int exitCode(Cycles found) {
-if (isPartial) {
-return ExitCode.SOFTWARE;
-}
+        if (isPartial) {
+            return ExitCode.SOFTWARE;
+        }
         return collects || found.groupCount() + found.deadlockCount() == 0 ? ExitCode.OK : ATTENTION;
     }
 }

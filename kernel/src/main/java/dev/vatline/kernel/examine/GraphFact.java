@@ -1,9 +1,9 @@
 package dev.vatline.kernel.examine;
 
+import dev.vatline.kernel.store.Key;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import dev.vatline.kernel.store.Key;
 
 /** What one row of a consistent cut says about which objects are alive, or what waits for what. See {@link ObjectGraph} and {@link WaitGraph}. */
 public sealed interface GraphFact {
@@ -22,7 +22,8 @@ public sealed interface GraphFact {
      * @param outcome what the promise's value mentions
      * @param ways the kernels that may have a frame which its handle follows
      */
-    record Held(long holder, long name, long weight, long mentions, long[] outcome, Optional<List<Integer>> ways) implements GraphFact {}
+    record Held(long holder, long name, long weight, long mentions, long[] outcome, Optional<List<Integer>> ways)
+            implements GraphFact {}
 
     /** What an object's fields, or one row of its tables, mention. */
     record Mentioned(long owner, long[] names) implements GraphFact {}

@@ -58,9 +58,9 @@ public final class GraphScan {
             case BLOBS -> targets(frames.blob(key, row.value()));
             case BLOB_PARTS -> targets(frames.blobPart(key, row.value()));
             case PARKED -> {
-long relayed = frames.relayedObject(open(row));
-yield relayed == Names.NONE ? targets(frames.parked(in)) : List.of(new GraphFact.Alive(relayed));
-}
+                long relayed = frames.relayedObject(open(row));
+                yield relayed == Names.NONE ? targets(frames.parked(in)) : List.of(new GraphFact.Alive(relayed));
+            }
             case INBOXES ->
                 Mail.read(in) instanceof Mail.Delivery(Call call)
                         ? List.of(new GraphFact.Alive(call.target()))

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.host;
 
-import dev.vatline.kernel.move.RescuedRows;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.move.Arriving;
 import dev.vatline.kernel.move.Emptying;
 import dev.vatline.kernel.move.Leaving;
 import dev.vatline.kernel.move.Moving;
+import dev.vatline.kernel.move.RescuedRows;
 import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
 import dev.vatline.kernel.order.Export;

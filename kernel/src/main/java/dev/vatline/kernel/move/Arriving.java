@@ -1,6 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.CopiedRow;

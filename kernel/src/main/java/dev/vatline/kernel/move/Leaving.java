@@ -1,8 +1,8 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.Step;

@@ -1,13 +1,13 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.kernel.vat.MoveIn;
-import dev.vatline.kernel.order.Repair;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Router;
+import dev.vatline.kernel.vat.MoveIn;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Turns;

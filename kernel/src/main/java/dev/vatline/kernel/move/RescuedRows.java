@@ -34,7 +34,10 @@ public record RescuedRows(Store store, MoveTables moves, VatRows rows, Continuat
                 || protocol.seams.at(object -> protocol.exports.isOf(vat, object)).length > 0) {
             return Optional.of("calls or steps were waiting for it, and the lost commits may have run those");
         }
-        return hasRow(vat, List.of(Space.CONTINUATIONS), key -> keepsChain(vat, Key.of(key).minor()))
+        return hasRow(
+                        vat,
+                        List.of(Space.CONTINUATIONS),
+                        key -> keepsChain(vat, Key.of(key).minor()))
                 ? Optional.of("it keeps a failed chain of calls with promises in it")
                 : Optional.empty();
     }
@@ -68,7 +71,11 @@ public record RescuedRows(Store store, MoveTables moves, VatRows rows, Continuat
     private Rescue cut(Vat vat, Rescue.Step step, List<CopiedRow> last, String version) {
         String newer = protocol.homes.versionOf(vat.id);
         long timeMillis = protocol.homes.timeOf(vat.id, store.timeMillis());
-        return step(vat, step, new MoveFrame.Cut(vat.id, timeMillis, last, step == Rescue.Step.OFFER || newer.isEmpty() ? version : newer));
+        return step(
+                vat,
+                step,
+                new MoveFrame.Cut(
+                        vat.id, timeMillis, last, step == Rescue.Step.OFFER || newer.isEmpty() ? version : newer));
     }
 
     private Rescue step(Vat vat, Rescue.Step step, Frame frame) {
@@ -85,6 +92,7 @@ public record RescuedRows(Store store, MoveTables moves, VatRows rows, Continuat
 
     private boolean hasRow(long vat, List<Space> spaces, Predicate<byte[]> isSought) {
         // The first that is found uses up the walk.
-        return !rows.walk(vat, spaces, new RowWalk(), Long.MAX_VALUE / 2, key -> isSought.test(key) ? Long.MAX_VALUE / 2 : 0);
+        return !rows.walk(
+                vat, spaces, new RowWalk(), Long.MAX_VALUE / 2, key -> isSought.test(key) ? Long.MAX_VALUE / 2 : 0);
     }
 }

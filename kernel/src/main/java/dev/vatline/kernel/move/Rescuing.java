@@ -50,11 +50,14 @@ final class Rescuing {
             return rescue.vat() == vat;
         }
         MoveFrame.Cut offer = (MoveFrame.Cut) frameOf(rescue);
-        Vat offered = Decoder.whole(Objects.requireNonNull(offer.rows().getFirst().value()), Vat::read);
+        Vat offered =
+                Decoder.whole(Objects.requireNonNull(offer.rows().getFirst().value()), Vat::read);
         return store.version() >= Versions.SECOND
                 && protocol.abandonments.has(rescue.source())
                 && !protocol.abandonments.isRepaired(rescue.source())
-                && !(moves.arriving.has(offered.id) || moves.leaving.has(offered.id) || protocol.homes.isHere(offered.id))
+                && !(moves.arriving.has(offered.id)
+                        || moves.leaving.has(offered.id)
+                        || protocol.homes.isHere(offered.id))
                 && turns.versionOf(offered).equals(offer.version());
     }
 

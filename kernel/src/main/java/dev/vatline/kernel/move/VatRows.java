@@ -177,7 +177,8 @@ public final class VatRows {
         if (space != Space.OBJECT_ROWS) {
             Key id = Key.of(key);
             byte[] row = store.tableOf(space).encoded(id);
-            return new CopiedRow(key, space == Space.ENTRIES ? protocol.retirement.forTarget(id.major(), id.minor(), row) : row);
+            return new CopiedRow(
+                    key, space == Space.ENTRIES ? protocol.retirement.forTarget(id.major(), id.minor(), row) : row);
         }
         byte[] value = scanned.get(ByteBuffer.wrap(key));
         return new CopiedRow(

@@ -95,7 +95,9 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
     boolean forgetOne() {
         Long name = protocol.homes.takeGone();
         if (name != null) {
-            protocol.links.post(protocol.homes.keeperOf(name), Fence.NONE, false).fill(new MoveFrame.Forget(name));
+            protocol.links
+                    .post(protocol.homes.keeperOf(name), Fence.NONE, false)
+                    .fill(new MoveFrame.Forget(name));
         }
         return name != null;
     }

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.order;
 
-import java.util.Optional;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.frame.Via;
 import java.util.List;
+import java.util.Optional;
 
 /** Counts and c-lists, for a search for cycles. */
 public final class GraphRows {

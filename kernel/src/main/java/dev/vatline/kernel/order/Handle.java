@@ -1,7 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -12,6 +10,8 @@ import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.stream.Position;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */
 public final class Handle {

@@ -63,7 +63,7 @@ final class HomeSurvey {
             int kernel = (int) row.major();
             long vat = row.minor();
             int nowhere = Names.maker(vat);
- int home = homes.getOrDefault(vat, nowhere);
+            int home = homes.getOrDefault(vat, nowhere);
             boolean isRight = next == home || (home == nowhere && abandoned.contains(next));
             if (!isRight && hasLostBirthKernel(vat)) {
                 found.accept(kernel, new Repair.Repoint(vat, next, kernel == standIn ? home : nowhere));

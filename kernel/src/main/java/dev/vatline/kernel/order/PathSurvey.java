@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
@@ -12,6 +11,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.stream.LinkSurvey;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Optional;

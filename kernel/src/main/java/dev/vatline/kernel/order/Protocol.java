@@ -79,7 +79,8 @@ public final class Protocol {
         retirement =
                 new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
-        replies = new Replies(store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, failures);
+        replies = new Replies(
+                store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
                 store,

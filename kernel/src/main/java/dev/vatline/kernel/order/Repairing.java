@@ -1,7 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.function.Predicate;
-import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
@@ -10,6 +8,7 @@ import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -20,6 +19,7 @@ import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.turn.Errors;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,8 @@
 package dev.vatline.kernel.order;
 
-import java.util.function.Supplier;
-import dev.vatline.kernel.store.Store;
-import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
 import dev.vatline.kernel.examine.PagedNumbers;
@@ -19,6 +17,7 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments.Stage;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
@@ -39,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +69,9 @@ public final class Survey extends Tally {
             long strandedReferences,
             List<Repair> keptEntries,
             boolean hasLostRequests,
-            boolean hasLostCallers, Set<Long> movedVats, List<Integer> untouched) {}
+            boolean hasLostCallers,
+            Set<Long> movedVats,
+            List<Integer> untouched) {}
 
     private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {
         long[] pack() {
@@ -305,11 +307,14 @@ public final class Survey extends Tally {
                 stranded,
                 keptEntries,
                 !callers.stream().allMatch(vats::hasMovedToSurvivor) || paths.hasLostHostWaiting(),
-                paths.hasLostCallerWaiting(vats), vats.moved(), abandoned.stream().filter(this::isUntouched).sorted().toList());
+                paths.hasLostCallerWaiting(vats),
+                vats.moved(),
+                abandoned.stream().filter(this::isUntouched).sorted().toList());
     }
 
     private boolean isUntouched(int gone) {
-        return lastBatches.keySet().stream().allMatch(id -> links.abandonedBy(id).get(gone) == Stage.WAITING);
+        return lastBatches.keySet().stream()
+                .allMatch(id -> links.abandonedBy(id).get(gone) == Stage.WAITING);
     }
 
     @Override
@@ -520,9 +525,7 @@ public final class Survey extends Tally {
         int namer = kernelIn(namedCalls, kept.call());
         if (namer == NOWHERE) {
             add(home, kept);
-        } else if (namer != home
-                && isUnrecorded(kept.vat())
-                && pointers.add(new Key(namer, kept.vat()))) {
+        } else if (namer != home && isUnrecorded(kept.vat()) && pointers.add(new Key(namer, kept.vat()))) {
             add(namer, new Repair.Point(kept.vat(), home));
         }
     }

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.Optional;
 import static dev.vatline.kernel.examine.WaitGraph.nodeOf;
 
 import dev.vatline.base.Decoder;
@@ -15,6 +14,7 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.store.Space;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,11 @@ public record WaitRows(Consumer<GraphFact> facts) {
         for (Parcel parcel : call.steps().toList()) {
             for (Copy copy : parcel.copies()) {
                 if (copy instanceof Copy.OfObject resolver && isResolver(copy.name())) {
-                    facts.accept(new GraphFact.Waits(nodeOf(copy.name()), place, resolver.weight(), Optional.of(Handle.of(resolver).ways())));
+                    facts.accept(new GraphFact.Waits(
+                            nodeOf(copy.name()),
+                            place,
+                            resolver.weight(),
+                            Optional.of(Handle.of(resolver).ways())));
                 }
             }
         }
@@ -72,7 +76,8 @@ public record WaitRows(Consumer<GraphFact> facts) {
     private void entry(Key key, Entry entry) {
         if (isResolver(key.minor()) && entry.mentions > 0) {
             facts.accept(new GraphFact.Shared(key, entry.mentions));
-            facts.accept(new GraphFact.Waits(nodeOf(key.minor()), key, entry.handle.wholeWeight(), Optional.of(entry.handle.ways())));
+            facts.accept(new GraphFact.Waits(
+                    nodeOf(key.minor()), key, entry.handle.wholeWeight(), Optional.of(entry.handle.ways())));
         } else if (Names.isPromise(key.minor())) {
             Key watcher = entry.isUnresolved()
                     ? new Key(entry.ticket == key.minor() ? key.major() : Names.NONE, entry.ticket)

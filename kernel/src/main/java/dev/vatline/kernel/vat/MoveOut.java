@@ -1,8 +1,8 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.stream.AwaitedFrames;
 import dev.vatline.kernel.stream.Position;

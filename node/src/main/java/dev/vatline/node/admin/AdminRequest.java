@@ -121,7 +121,8 @@ public sealed interface AdminRequest {
      *
      * @param absent the kernels that take no part. Before cluster version 5 there are none.
      */
-    record Scan(int kernel, int term, long search, Copy.Step step, Optional<List<Integer>> absent) implements AdminRequest {}
+    record Scan(int kernel, int term, long search, Copy.Step step, Optional<List<Integer>> absent)
+            implements AdminRequest {}
 
     /** Empties objects that a search has found unreachable. Gets {@link AdminReply.Decided}, for the first so many. */
     record Collect(int kernel, long[] objects) implements AdminRequest {}

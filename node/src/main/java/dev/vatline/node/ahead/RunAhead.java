@@ -1,12 +1,10 @@
 package dev.vatline.node.ahead;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.vatline.log.Replica;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Output;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.Replica;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
@@ -19,6 +17,8 @@ import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica's part in running ahead, whether it leads or follows. */
 public final class RunAhead {

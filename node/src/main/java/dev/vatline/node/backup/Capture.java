@@ -126,9 +126,9 @@ public final class Capture {
         var copy = new AdminRequest.Copy(request.kernel(), request.search(), request.step());
         Consumer<AdminReply> then = answer -> {
             if (answer instanceof AdminReply.Done && isStart(request.step())) {
-isSearch = true;
-absent = request.absent().orElse(List.of());
-}
+                isSearch = true;
+                absent = request.absent().orElse(List.of());
+            }
             reply.accept(
                     switch (answer) {
                         case AdminReply.Done _ -> new AdminReply.Scanned(0, 0, List.of());

@@ -39,7 +39,9 @@ final class PagedRepairs extends AbstractList<Repair> {
     private static long[] pack(Repair repair) {
         byte[] bytes = Records.write(Repair.class, repair, new Encoder()).finish();
         long[] packed = new long[Math.ceilDiv(bytes.length, Long.BYTES)];
-        ByteBuffer.wrap(Arrays.copyOf(bytes, packed.length * Long.BYTES)).asLongBuffer().get(packed);
+        ByteBuffer.wrap(Arrays.copyOf(bytes, packed.length * Long.BYTES))
+                .asLongBuffer()
+                .get(packed);
         return packed;
     }
 

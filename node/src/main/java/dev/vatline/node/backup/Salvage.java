@@ -1,6 +1,5 @@
 package dev.vatline.node.backup;
 
-import java.util.HashMap;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminClient;
@@ -12,6 +11,7 @@ import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -95,7 +95,8 @@ public final class Salvage {
     }
 
     private AdminReply sendAlone(int kernel, Repair repair, Map<Integer, Long> lastBatches) {
-        var batch = new Repair.Batch(lastBatches.getOrDefault(kernel, 0L), ids.nextLong(1, Long.MAX_VALUE), List.of(repair), true);
+        var batch = new Repair.Batch(
+                lastBatches.getOrDefault(kernel, 0L), ids.nextLong(1, Long.MAX_VALUE), List.of(repair), true);
         AdminReply reply = tools.await(admin.ask(new AdminRequest.MakeRepairs(kernel, map.version(), batch)));
         if (reply instanceof AdminReply.Done) {
             lastBatches.put(kernel, batch.id());
@@ -107,25 +108,25 @@ public final class Salvage {
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
             try (SurveyPages pages = new SurveyPages(SurveyReader.HEAP_BYTES)) {
-            Survey.Findings findings = surveyAtRest(renews, pages);
-            if (surveys == 1 && !map.unrepaired().isEmpty()) {
-                notes.addAll(tools.relist(heirs()));
-            }
-            repair(findings);
-            tools.repaired(findings);
-            brokenPromises += findings.repairs().values().stream()
-                    .flatMap(List::stream)
-                    .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
-                    .count();
-            if (findings.isLast()) {
-notes.addAll(finish(findings));
-                return new Report(
-                        notes,
-                        surveys,
-                        brokenPromises,
-                        findings.strandedReferences(),
-                        findings.keptEntries().size());
-}
+                Survey.Findings findings = surveyAtRest(renews, pages);
+                if (surveys == 1 && !map.unrepaired().isEmpty()) {
+                    notes.addAll(tools.relist(heirs()));
+                }
+                repair(findings);
+                tools.repaired(findings);
+                brokenPromises += findings.repairs().values().stream()
+                        .flatMap(List::stream)
+                        .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
+                        .count();
+                if (findings.isLast()) {
+                    notes.addAll(finish(findings));
+                    return new Report(
+                            notes,
+                            surveys,
+                            brokenPromises,
+                            findings.strandedReferences(),
+                            findings.keptEntries().size());
+                }
             }
         }
         throw new BackupException(
@@ -134,18 +135,18 @@ notes.addAll(finish(findings));
 
     /** Has the map record the last repair, and returns any note on the lost keys. */
     private List<String> finish(Survey.Findings findings) {
-                if (!map.heirs().isEmpty()) {
-                    tools.holdLostKeys(findings.hasLostRequests(), findings.hasLostCallers());
-                }
-                AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
-                Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
-                // A kernel with the old map would still look for names in the lost shards.
-                reachAll(false);
-if (findings.hasLostRequests()) {
-return List.of(HELD_KEYS + REMEDY);
-}
-return findings.hasLostCallers() ? List.of(HELD_SESSIONS + REMEDY) : List.of();
-}
+        if (!map.heirs().isEmpty()) {
+            tools.holdLostKeys(findings.hasLostRequests(), findings.hasLostCallers());
+        }
+        AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
+        Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
+        // A kernel with the old map would still look for names in the lost shards.
+        reachAll(false);
+        if (findings.hasLostRequests()) {
+            return List.of(HELD_KEYS + REMEDY);
+        }
+        return findings.hasLostCallers() ? List.of(HELD_SESSIONS + REMEDY) : List.of();
+    }
 
     /** Finds what is to be repaired, and changes nothing. Its findings are in the heap. */
     public Survey.Findings survey(boolean renews) {

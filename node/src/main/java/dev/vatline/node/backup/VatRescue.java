@@ -74,7 +74,9 @@ public final class VatRescue implements AutoCloseable {
             } else if (survey.untouched().contains(kernel)) {
                 notes.add(vat.name + " was rescued into kernel " + rescue(vat, map, send));
             } else {
-                throw new BackupException("%s cannot be rescued, since the repairs for kernel %d have begun. Leave it out".formatted(vat.name, kernel));
+                throw new BackupException(
+                        "%s cannot be rescued, since the repairs for kernel %d have begun. Leave it out"
+                                .formatted(vat.name, kernel));
             }
         }
         return notes;
@@ -95,8 +97,9 @@ public final class VatRescue implements AutoCloseable {
                 return target;
             }
         }
-        throw new BackupException("no kernel took %s. One must have the version of %s that it ran: make a vat of that program, or leave this one out"
-                .formatted(vat.name, vat.program));
+        throw new BackupException(
+                "no kernel took %s. One must have the version of %s that it ran: make a vat of that program, or leave this one out"
+                        .formatted(vat.name, vat.program));
     }
 
     private static void expectDone(int target, AdminReply reply) {

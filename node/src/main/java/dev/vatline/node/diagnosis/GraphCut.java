@@ -1,6 +1,5 @@
 package dev.vatline.node.diagnosis;
 
-import java.util.Optional;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.kernel.examine.WaitGraph;
@@ -14,6 +13,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 
 /** Reads the graphs of all objects and waits at one consistent cut, which is made as a backup's is. It blocks. */
@@ -39,7 +39,9 @@ final class GraphCut implements AutoCloseable {
         this.terms = terms;
         this.probe = probe;
         this.id = id;
-        absent = probe.kernels().stream().filter(kernel -> !terms.containsKey(kernel)).toList();
+        absent = probe.kernels().stream()
+                .filter(kernel -> !terms.containsKey(kernel))
+                .toList();
         pages = new GraphPages(search.heapBytes(), search.folder());
         graph = new ObjectGraph(pages);
         waits = new WaitGraph(pages);

@@ -1,8 +1,7 @@
 package dev.vatline.node.migration;
 
-import dev.vatline.kernel.Rescuer;
-import java.util.Map;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.Rescuer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.OfflineRows;
@@ -15,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One kernel of a backup that an earlier release wrote, in a temporary folder. It blocks. */

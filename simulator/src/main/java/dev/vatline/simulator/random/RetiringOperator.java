@@ -6,7 +6,6 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import dev.vatline.platform.wire.Retiree;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;

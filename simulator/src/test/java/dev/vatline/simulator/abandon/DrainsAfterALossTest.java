@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /** At cluster version 4, a vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
 class DrainsAfterALossTest {
-    private final Site site = new Site(World.plan().replicas(1).clusterVersion(4).start());
+    private final Site site =
+            new Site(World.plan().replicas(1).clusterVersion(4).start());
     private final World world = site.world;
 
     @Test

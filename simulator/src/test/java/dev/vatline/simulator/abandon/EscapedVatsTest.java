@@ -67,7 +67,10 @@ class EscapedVatsTest {
 
         @Override
         public void hear(String kind, Promise<Long> number) {
-            heard.add(kind + " " + (number.succeeded() ? number.get() : number.failure().orElseThrow().type()));
+            heard.add(kind + " "
+                    + (number.succeeded()
+                            ? number.get()
+                            : number.failure().orElseThrow().type()));
         }
 
         @Override
@@ -105,7 +108,9 @@ class EscapedVatsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing keeps the outcome of a result that has no place", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "nothing keeps the outcome of a result that has no place",
+            withExceptions = AssertionError.class)
     void soItDoesForAResultThatItOnlyAwaited() {
         awaitAndLeave(5, 6, 6, 4);
         site.world.isolate("south");
@@ -129,7 +134,9 @@ class EscapedVatsTest {
         site.client.await(site.client.end("ear"));
         site.world.settle();
         List<Integer> pointing = new ArrayList<>();
-        site.world.kernelIds().forEach(id -> Space.WHEREABOUTS.forEach(site.world.rows(id), (_, _) -> pointing.add(id)));
+        site.world
+                .kernelIds()
+                .forEach(id -> Space.WHEREABOUTS.forEach(site.world.rows(id), (_, _) -> pointing.add(id)));
         assertThat(pointing).isEmpty();
     }
 
@@ -146,9 +153,11 @@ class EscapedVatsTest {
 
     private void awaitAndLeave(int version, int birth, int watchedIn, int home) {
         site = new Site(World.plan().replicas(1).clusterVersion(version).start());
-        teller = site.client.await(site.client.create("teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
+        teller = site.client.await(site.client.create(
+                "teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
         try (var maker = site.clientOn(2)) {
-            Ear ear = maker.await(maker.create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(birth)));
+            Ear ear = maker.await(
+                    maker.create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(birth)));
             site.move("ear", watchedIn);
             Teller same = maker.await(maker.lookup("teller", Teller.class));
             maker.await(ear.await(same.number(), same));

@@ -1,8 +1,7 @@
 package dev.vatline.simulator.abandon;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.CancellationException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
@@ -20,6 +19,7 @@ import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -164,8 +164,10 @@ class LimitsOfAbandoningTest {
     @Test
     void itsRepairsNeedNoMemoryForEachBrokenPromise() {
         int promises = 200_000;
-        Hoard asker = site.client.await(site.client.create(site.nameInShard(0), Hoard.class, Blueprint.of(Hoarder.class).onKernel(0)));
-        Hoard lost = site.client.await(site.client.create(site.nameInShard(1), Hoard.class, Blueprint.of(Hoarder.class).onKernel(2)));
+        Hoard asker = site.client.await(site.client.create(
+                site.nameInShard(0), Hoard.class, Blueprint.of(Hoarder.class).onKernel(0)));
+        Hoard lost = site.client.await(site.client.create(
+                site.nameInShard(1), Hoard.class, Blueprint.of(Hoarder.class).onKernel(2)));
         site.world.isolate("south");
         for (int asked = 0; asked < promises; asked += 10_000) {
             site.client.await(asker.ask(lost, 10_000));
@@ -174,7 +176,8 @@ class LimitsOfAbandoningTest {
 
         var weigher = new Weigher();
         weigher.weighsRepairs = true;
-        assertThatThrownBy(() -> new Salvage(site.world.operator("east"), weigher, 1).run(false)).isInstanceOf(CancellationException.class);
+        assertThatThrownBy(() -> new Salvage(site.world.operator("east"), weigher, 1).run(false))
+                .isInstanceOf(CancellationException.class);
 
         assertThat(weigher.repairs).isGreaterThanOrEqualTo(promises);
         assertThat(weigher.riseBytes).isLessThan(3 << 20);
@@ -189,11 +192,11 @@ class LimitsOfAbandoningTest {
 
         @Override
         public AdminReply await(CompletableFuture<AdminReply> reply) {
-if (!weighsRepairs) {
-            long bytes = Heap.liveBytes();
-            leastBytes = Math.min(leastBytes, bytes);
-            riseBytes = Math.max(riseBytes, bytes - leastBytes);
-}
+            if (!weighsRepairs) {
+                long bytes = Heap.liveBytes();
+                leastBytes = Math.min(leastBytes, bytes);
+                riseBytes = Math.max(riseBytes, bytes - leastBytes);
+            }
             return site.tools.await(reply);
         }
 
@@ -214,11 +217,11 @@ if (!weighsRepairs) {
 
         @Override
         public void repaired(Survey.Findings findings) {
-repairs = findings.repairs().values().stream().mapToLong(List::size).sum();
-long bytes = Heap.liveBytes();
-findings.repairs().clear();
-riseBytes = bytes - Heap.liveBytes();
-throw new CancellationException();
+            repairs = findings.repairs().values().stream().mapToLong(List::size).sum();
+            long bytes = Heap.liveBytes();
+            findings.repairs().clear();
+            riseBytes = bytes - Heap.liveBytes();
+            throw new CancellationException();
         }
     }
 }

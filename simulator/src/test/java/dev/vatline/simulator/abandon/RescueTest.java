@@ -59,15 +59,16 @@ class RescueTest {
 
         @Override
         public void report(Book book, Promise<String> word) {
-if (word.get().equals("bug")) {
-throw new IllegalStateException("this parks the step");
-}
+            if (word.get().equals("bug")) {
+                throw new IllegalStateException("this parks the step");
+            }
             var _ = book.write(word.get().strip());
         }
 
         @Override
         public Promise<Integer> bytes() {
-            return Promise.of(IntStream.range(0, ROWS).map(row -> rows.get(row).length).sum());
+            return Promise.of(
+                    IntStream.range(0, ROWS).map(row -> rows.get(row).length).sum());
         }
     }
 
@@ -98,10 +99,13 @@ throw new IllegalStateException("this parks the step");
     void aRescueThatStopsHalfWayCanBeRepeated(boolean isLeaderLost) {
         stopTheKernel(3, 0);
         abandon();
-        Runnable fault = isLeaderLost ? () -> site.restart(4) : () -> {
-            throw new IllegalStateException("the command has died");
-        };
-        assertThatThrownBy(() -> rescue(new Interrupter(fault))).hasMessageContaining(isLeaderLost ? "kernel 4" : "has died");
+        Runnable fault = isLeaderLost
+                ? () -> site.restart(4)
+                : () -> {
+                    throw new IllegalStateException("the command has died");
+                };
+        assertThatThrownBy(() -> rescue(new Interrupter(fault)))
+                .hasMessageContaining(isLeaderLost ? "kernel 4" : "has died");
 
         rescue(site.tools);
 
@@ -162,8 +166,10 @@ throw new IllegalStateException("this parks the step");
     private void makeTheVault(int birth, int shard) {
         name = site.nameInShard(shard);
         site.create("touched", 3);
-        book = client.await(client.create("book", Book.class, Blueprint.of(Site.Ledger.class).onKernel(1)));
-        vault = client.await(client.create(name, Vault.class, Blueprint.of(Strongroom.class).onKernel(birth)));
+        book = client.await(client.create(
+                "book", Book.class, Blueprint.of(Site.Ledger.class).onKernel(1)));
+        vault = client.await(
+                client.create(name, Vault.class, Blueprint.of(Strongroom.class).onKernel(birth)));
         site.move(name, 3);
         client.await(vault.fill(book, word.promise()));
     }
@@ -185,7 +191,8 @@ throw new IllegalStateException("this parks the step");
     }
 
     private VatRescue open(String vat) {
-        return new VatRescue(folder.resolve("left"), List.of(vat), world.leaderOf(0).charter());
+        return new VatRescue(
+                folder.resolve("left"), List.of(vat), world.leaderOf(0).charter());
     }
 
     private Salvage.Report rescue(Salvage.Tools tools) {

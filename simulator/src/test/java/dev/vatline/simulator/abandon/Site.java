@@ -138,7 +138,8 @@ final class Site {
 
     /** Here a repair breaks each promise for a vat that awaits it by way of a lost kernel. */
     static Site smallAtVersionFour() {
-        return new Site(World.plan().nodesPerRegion(1).replicas(1).clusterVersion(4).start());
+        return new Site(
+                World.plan().nodesPerRegion(1).replicas(1).clusterVersion(4).start());
     }
 
     void raiseVersion() {

@@ -1,15 +1,13 @@
 package dev.vatline.simulator.diagnosis;
 
-import dev.vatline.node.Tuning;
-import dev.vatline.simulator.SimulatedNode;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -19,6 +17,7 @@ import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.directory.Move;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ring that was collected too soon would drop its baton. {@code -Dseeds} runs more storms. */
 class CycleCollectionTest {
@@ -168,7 +168,9 @@ class CycleCollectionTest {
 
         assertThat(collect(operator)).isZero();
 
-        assertThat(client.await(vats.getFirst().finishes())).as("the call still waits").isZero();
+        assertThat(client.await(vats.getFirst().finishes()))
+                .as("the call still waits")
+                .isZero();
         world.heal();
         assertAllGoneAfter(1);
     }
@@ -191,7 +193,9 @@ class CycleCollectionTest {
         var _ = catchThrowable(() -> Cycles.collect(probe, new Cycles.Search(1, 1 << 24), 0));
 
         assertThat(isBack[0]).isTrue();
-        assertThat(probe.silentKernels()).as("those that a finished search left out").isEmpty();
+        assertThat(probe.silentKernels())
+                .as("those that a finished search left out")
+                .isEmpty();
     }
 
     @Test
@@ -267,8 +271,15 @@ class CycleCollectionTest {
     }
 
     private void startWithLoneReplicas(int version) {
-        world = World.plan().regions("east").nodesPerRegion(4).replicas(1).clusterVersion(version).tuning(Tuning.DEFAULT.withoutDiversions()).start();
-        client = world.clientProcess("caller", "east", options -> options.onKernel(0)).client();
+        world = World.plan()
+                .regions("east")
+                .nodesPerRegion(4)
+                .replicas(1)
+                .clusterVersion(version)
+                .tuning(Tuning.DEFAULT.withoutDiversions())
+                .start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
         operator = world.operator("east");
         makeVats();
     }
@@ -296,7 +307,8 @@ class CycleCollectionTest {
 
     private Ring ringOf(int first, int second) {
         List<Ring> members = List.of(
-                client.await(vats.get(first).member()), client.await(vats.get(second).member()));
+                client.await(vats.get(first).member()),
+                client.await(vats.get(second).member()));
         client.await(members.get(0).hold(members.get(1), Ring.Grip.FIELD));
         client.await(members.get(1).hold(members.get(0), Ring.Grip.ROWS));
         client.release(members.get(1));

@@ -27,7 +27,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Searches run while vats move and nodes fail. {@code -Dseeds} runs more storms. */
 class DeadlockSearchTest {

@@ -1,7 +1,6 @@
 package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Promise;
@@ -262,7 +261,8 @@ class ListsTest {
         office.world.leaderOf(2).crash();
         office.pause();
         var probe = office.probe();
-        assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 10).cycles()).isEmpty();
+        assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 10).cycles())
+                .isEmpty();
         assertThat(probe.silentKernels()).containsExactly(2);
     }
 

@@ -231,7 +231,8 @@ class AbandonTest {
     void aVatsCallToItselfIsStrandedBehindOneThatWasLostOnADetour() {
         Echo carol = client.await(
                 client.create("carol", Echo.class, Blueprint.of(Carol.class).onKernel(6)));
-        Echo ann = client.await(client.create("ann", Echo.class, Blueprint.of(Carol.class).onKernel(3)));
+        Echo ann = client.await(
+                client.create("ann", Echo.class, Blueprint.of(Carol.class).onKernel(3)));
         client.await(ann.hold(carol));
         move("carol", 3);
         restartLeaderOf(3);

@@ -312,7 +312,10 @@ class RunAheadTest {
         SimulatedNode follower = holdersOf(4).getLast();
         List<SimulatedNode> neighbours = holdersOf(5);
         SimulatedNode leader = world.leaderOf(4);
-        var cuts = holdersOf(4).stream().filter(node -> node != leader).map(node -> world.network().freeze(leader.host(), node.host())).toList();
+        var cuts = holdersOf(4).stream()
+                .filter(node -> node != leader)
+                .map(node -> world.network().freeze(leader.host(), node.host()))
+                .toList();
         var _ = sender.visit(rest);
         world.run(Duration.ofMillis(60));
         follower.losePower();
@@ -322,7 +325,8 @@ class RunAheadTest {
 
         goOnFrom(follower, List.of(4, 1, 7));
 
-        assertThat(client.await(client.lookup("station-4", Station.class).visits())).isPositive();
+        assertThat(client.await(client.lookup("station-4", Station.class).visits()))
+                .isPositive();
     }
 
     /** Kernel 5 hears that a batch of kernel 4 is final, answers a later call, and loses power before it has saved that news. */
