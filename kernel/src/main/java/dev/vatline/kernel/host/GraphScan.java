@@ -128,6 +128,8 @@ public final class GraphScan {
                     DECISIONS,
                     ALIASES,
                     LINED_TIMERS,
+                    REQUESTED_NAMES,
+                    FOLLOWING_REQUESTS,
                     VATS_AHEAD -> List.of();
         };
     }

@@ -13,8 +13,9 @@ import java.util.Map;
  * Has this kernel's vats and clients take turns with its host, which is the directory.
  *
  * <p>A caller with many requests in the host's inbox has its next one wait at the gate, until the host has read those. Its
- * later requests name that one in their fences, so they wait behind it, and nobody else's do. Order thus never depends on the
- * counts here, which are not stored.
+ * later requests name that one in their fences, so they wait behind it. Another's do only if they are
+ * {@linkplain dev.vatline.kernel.stream.NamedRequests about the same name}. Order thus never depends on the counts here, which
+ * are not stored.
  */
 public final class HostCallers {
     private static final int MOST_CALLERS = 4096;

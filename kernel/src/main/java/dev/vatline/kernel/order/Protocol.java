@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.stream.NamedRequests;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.store.Agenda;
@@ -20,6 +21,7 @@ public final class Protocol {
     public final Links links;
     public final Seams seams;
     public final HostCallers hostCallers;
+    public final NamedRequests namedRequests;
     public final Homes homes;
     public final Exports exports;
     final Handles handles;
@@ -60,7 +62,8 @@ public final class Protocol {
         exports = new Exports(store, homes, mailboxes);
         seams = new Seams(store, agenda);
         hostCallers = new HostCallers(store, agenda, alarms, mailboxes);
-        Gate gate = new Gate(store, exports::nextKernel, hostCallers::holdsBack, agenda, seams, abandonments);
+        namedRequests = new NamedRequests(store, agenda);
+        Gate gate = new Gate(store, exports::nextKernel, hostCallers::holdsBack, namedRequests, agenda, seams, abandonments);
         links = new Links(
                 store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 

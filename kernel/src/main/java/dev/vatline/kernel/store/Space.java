@@ -154,7 +154,11 @@ public enum Space {
     /** (vat, 0): the start, the length and the alarm of its line of timers. */
     TIMER_LINES(76),
     /** A vat, a deadline, when it was set and an id: a timer in that line. */
-    LINED_TIMERS(77);
+    LINED_TIMERS(77),
+    /** (hash of a name, 0): the requests about it that wait at the gate. From version 5 on. */
+    REQUESTED_NAMES(78),
+    /** (position, 0): the requests that this one follows. From version 5 on. */
+    FOLLOWING_REQUESTS(79);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

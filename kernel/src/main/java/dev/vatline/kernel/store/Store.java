@@ -276,14 +276,16 @@ public final class Store {
         usedTables.clear();
         blobs.flush();
         if (changed) {
+            // Release 0.4.0 refuses a header with more spaces than it knows.
+            int spaces = version < Versions.SECOND ? Space.LINED_TIMERS.code() + 1 : sizes.length;
             encoder.number(version)
                     .number(kernel)
                     .number(nextSerial)
                     .number(timeMillis)
                     .number(blobs.last)
-                    .number(sizes.length);
-            for (long size : sizes) {
-                encoder.number(size);
+                    .number(spaces);
+            for (int code = 0; code < spaces; code++) {
+                encoder.number(sizes[code]);
             }
             rows.put(HEADER_KEY, encoder.finish());
         }

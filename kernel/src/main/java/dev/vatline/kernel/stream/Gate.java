@@ -129,6 +129,7 @@ public final class Gate {
     private final Abandonments abandonments;
     private final ToIntFunction<Frame> nextKernel;
     private final HostLine hostLine;
+    private final NamedRequests requests;
     private final Gaps gaps;
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
@@ -156,6 +157,7 @@ public final class Gate {
             Store store,
             ToIntFunction<Frame> nextKernel,
             HostLine hostLine,
+            NamedRequests requests,
             Agenda agenda,
             Seams seams,
             Abandonments abandonments) {
@@ -165,6 +167,7 @@ public final class Gate {
         this.seams = seams;
         this.nextKernel = nextKernel;
         this.hostLine = hostLine;
+        this.requests = requests;
         gaps = new Gaps(store);
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
@@ -175,7 +178,14 @@ public final class Gate {
     /** Takes a frame that has not come before. Returns whether it passes, and then it must be acted on at once. */
     public boolean arrive(Envelope envelope) {
         Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+        boolean isRequest = isOwnRequest(envelope);
+        if (isRequest) {
+            requests.admit(envelope);
+        }
         boolean passes = tryToPass(envelope, link, false);
+        if (isRequest && !passes) {
+            requests.noteWaiting(envelope);
+        }
         long position = envelope.position();
         long next = Position.of(Position.sender(position), link.received + 1);
         if (gaps.covers(position, position)) {
@@ -195,6 +205,12 @@ public final class Gate {
      */
     public void postpone(List<Envelope> frames) {
         Arrivals link = arrivals.editOrAdd(store.kernel(), 0, Arrivals::new);
+        for (Envelope frame : frames) {
+            if (isOwnRequest(frame)) {
+                requests.admit(frame);
+                requests.noteWaiting(frame);
+            }
+        }
         for (int next = 0; next < frames.size(); ) {
             Envelope first = frames.get(next++);
             postpone(first, link);
@@ -259,7 +275,13 @@ public final class Gate {
             frame.all().forEach(envelope -> postpone(envelope, link));
             return null;
         }
-        return tryToPass(frame.envelope, link, kind == FOR_HOST) ? frame.envelope : null;
+        if (!tryToPass(frame.envelope, link, kind == FOR_HOST)) {
+            return null;
+        }
+        if (isOwnRequest(frame.envelope)) {
+            requests.notePassed(frame.envelope);
+        }
+        return frame.envelope;
     }
 
     /** Keeps the position of a frame that has just left the gate from having passed, until {@link #endRelay}. */
@@ -487,6 +509,9 @@ public final class Gate {
 
     private boolean tryToPass(Envelope envelope, Arrivals link, boolean hasWaitedForHost) {
         long obstacle = firstUnpassed(envelope);
+        if (obstacle == Position.NONE && isOwnRequest(envelope)) {
+            obstacle = requests.obstacleTo(envelope, this::hasPassed);
+        }
         if (obstacle != Position.NONE) {
             park(envelope, link, obstacle, relayed(obstacle) == null ? FOR_POSITION : FOR_RELAY);
             return false;
@@ -518,10 +543,13 @@ public final class Gate {
     }
 
     private boolean waitsForHost(Envelope envelope) {
+        return isOwnRequest(envelope) && hostLine.holdsBack((Call) envelope.frame(), envelope.position());
+    }
+
+    private boolean isOwnRequest(Envelope envelope) {
         return envelope.frame() instanceof Call call
                 && call.target() == Names.host(store.kernel())
-                && Position.sender(envelope.position()) == store.kernel()
-                && hostLine.holdsBack(call, envelope.position());
+                && Position.sender(envelope.position()) == store.kernel();
     }
 
     private MoveFrame.@Nullable Relayed relayed(long position) {

@@ -87,6 +87,11 @@ public interface Surroundings {
         return false;
     }
 
+    /** The names in the directory for which a message to a host must keep its place among other callers' requests. */
+    default List<NameUse> namesIn(Value request) {
+        return List.of();
+    }
+
     /** How much a vat may have saved. It can change at any time. */
     default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;

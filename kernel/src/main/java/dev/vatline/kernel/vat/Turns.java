@@ -90,6 +90,7 @@ public final class Turns {
                 store.kernel(), store.savedSizes, effects.vats(), heap, continuations, protocol.clists, surroundings);
         idPrefix = surroundings.newSecret();
         protocol.callIds.open(idPrefix);
+        protocol.namedRequests.surroundings = surroundings;
         timeWaits = new TimeWaits(store, heldTurns, caps.turnBytes());
         heapWaits = new HeapWaits(store, protocol);
         handOuts = new HandOuts(store, caps, continuations, protocol);

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -170,6 +171,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public Value requestToAudit(Delivery host, List<Object> entry, boolean isCopy) {
         return Values.message(isCopy ? "auditCopy" : "audit", entry, new TurnScope(host));
+    }
+
+    @Override
+    public List<NameUse> namesIn(Value request) {
+        return RequestNames.in(request);
     }
 
     @Override

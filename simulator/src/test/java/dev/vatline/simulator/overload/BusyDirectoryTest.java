@@ -1,5 +1,10 @@
 package dev.vatline.simulator.overload;
 
+import dev.vatline.api.Directory;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.List;
+import dev.vatline.api.Failure;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
@@ -16,12 +21,18 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat in kernel 1 uses the directory in bulk, and each turn takes half a millisecond. Ann, beside it, looks names up. */
 class BusyDirectoryTest {
     private static final int REQUESTS = 10_000;
     private static final int ANYWHERE = -1;
+
+    enum Request {
+        CREATE,
+        CREATE_BESIDE,
+        LOOK_UP,
+        END
+    }
 
     interface User extends Remote {
         Promise<Void> nothing();
@@ -34,6 +45,13 @@ class BusyDirectoryTest {
 
         /** Asks for some lists and then for a new vat, and has another user look that up. */
         Promise<Void> announce(int lists, User other);
+
+        /** Asks for some lists and then makes a request about the name "new", and has another user make the next. */
+        Promise<List<Promise<Void>>> relay(int lists, Request own, User other, Request next);
+
+        Promise<Void> make(Request request);
+
+        Promise<List<Directory.Entry>> listed(String prefix);
     }
 
     static final class Person extends Durable<Void> implements User {
@@ -62,6 +80,28 @@ class BusyDirectoryTest {
             IntStream.range(0, lists).forEach(_ -> directory().list("", "", 10));
             directory().create("new", User.class, Blueprint.of(Person.class));
             return other.call("new");
+        }
+
+        @Override
+        public Promise<List<Promise<Void>>> relay(int lists, Request own, User other, Request next) {
+            IntStream.range(0, lists).forEach(_ -> directory().list("", "", 10));
+            return Promise.of(List.of(make(own), other.make(next)));
+        }
+
+        @Override
+        public Promise<Void> make(Request request) {
+            Blueprint person = Blueprint.of(Person.class);
+            return switch (request) {
+                case CREATE -> directory().create("new", User.class, person).nothing();
+                case CREATE_BESIDE -> directory().create("next", User.class, person.beside("new")).nothing();
+                case LOOK_UP -> call("new");
+                case END -> directory().end("new");
+            };
+        }
+
+        @Override
+        public Promise<List<Directory.Entry>> listed(String prefix) {
+            return directory().list(prefix, "", 10);
         }
 
         @Override
@@ -102,11 +142,48 @@ class BusyDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "her lookup passes the creation, which waits for its caller's turn",
-            withExceptions = AssertionError.class)
     void sheFindsItThoughItsCreatorHasManyRequestsWaiting() {
         assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, ann)));
+    }
+
+    /** With 3,000 lists, most of the turn's sends are also put off for later steps. */
+    @ParameterizedTest
+    @CsvSource({
+        "3000, CREATE, LOOK_UP, done, done",
+        "1000, CREATE, CREATE, done, VatExists",
+        "1000, CREATE, CREATE_BESIDE, done, done",
+        "1000, LOOK_UP, CREATE, NoSuchVat, done",
+        "3000, END, CREATE, NoSuchVat, done"
+    })
+    void requestsAboutOneNameKeepTheirOrderThroughRestarts(
+            int lists, Request first, Request second, String firstOutcome, String secondOutcome) {
+        List<Promise<Void>> results = client.await(flooder.relay(lists, first, ann, second));
+        for (int restart = 0; restart < 3; restart++) {
+            world.run(Duration.ofMillis(200));
+            world.nodeOf("ann").restart();
+            client.await(ann.nothing());
+        }
+        world.runUntil(() -> results.stream().allMatch(Promise::isSettled));
+
+        assertThat(results)
+                .map(result -> result.failure().map(Failure::type).orElse("done"))
+                .containsExactly(firstOutcome, secondOutcome);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the creator's kernel knows of its waiting request", withExceptions = AssertionError.class)
+    void aVatInAnotherKernelFindsItToo() {
+        User bob = client.await(client.create("bob", User.class, Blueprint.of(Person.class).onKernel(2)));
+
+        assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, bob)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a list follows no other caller's requests", withExceptions = AssertionError.class)
+    void herListHasItToo() {
+        var _ = client.await(flooder.relay(1000, Request.CREATE, flooder, Request.LOOK_UP));
+
+        assertThat(client.await(ann.listed("new"))).hasSize(1);
     }
 
     private Duration longestLookupUntil(Promise<Void> flood) {
