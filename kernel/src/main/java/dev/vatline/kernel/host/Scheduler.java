@@ -1,5 +1,6 @@
 package dev.vatline.kernel.host;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -167,7 +168,7 @@ public record Scheduler(
         if (Names.kind(name) == Names.Kind.OBJECT) {
             catchUp(vat, name);
         } else {
-            resume(vat, name, true);
+            resumeReady(vat, name, Names.NONE, true);
         }
     }
 
@@ -193,12 +194,22 @@ public record Scheduler(
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
-            resume(vat, ready, !leadsHere);
+            resumeReady(vat, ready, promise, !leadsHere);
+        }
+    }
+
+    private void resumeReady(Vat vat, long id, long lastPromise, boolean mayWait) {
+        Continuation step = continuations.peek(vat.id, id);
+        if (step == null || !step.needsRoom || step.missing > 0 || !continuations.awaitsRoomAgain(vat.id, id, lastPromise, pacing)) {
+            resume(vat, id, step, mayWait);
         }
     }
 
     private void resume(Vat vat, long id, boolean mayWait) {
-        Continuation continuation = continuations.peek(vat.id, id);
+        resume(vat, id, continuations.peek(vat.id, id), mayWait);
+    }
+
+    private void resume(Vat vat, long id, @Nullable Continuation continuation, boolean mayWait) {
         if (continuation == null) {
             // A cancelled join may have left a row.
             continuations.drop(vat.id, id);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -354,10 +355,26 @@ public final class Connections {
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
-    void awaitRoom(long vat, int connection, long promise) {
+    void awaitRoom(long vat, int connection, Entry promise) {
+        if (connection != Charge.SESSION && store.version() >= Versions.SECOND) {
+            promise.roomOn = connection;
+        }
         Connection row = connections.editOrAdd(vat, connection, Connection::new);
-        waiters.add(row.wantingRoom, promise);
+        waiters.add(row.wantingRoom, promise.handle.name);
         review(vat, connection, row);
+    }
+
+    /** Whether a new wait for room would be the first, and be given it now. */
+    public boolean hasSpareRoom(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        return row == null
+                ? isLinkClear(connection)
+                : !row.isCut && row.wantingRoom.isEmpty() && hasRoom(connection, row);
+    }
+
+    public boolean isPastSoftLimit(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        return row != null && row.undeliveredBytes > caps.softBytes();
     }
 
     /** Resolves a connection's oldest wait for room, and returns its promise. That is {@link Names#NONE} if there is no wait, or no room. */

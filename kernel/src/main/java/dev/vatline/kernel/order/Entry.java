@@ -38,6 +38,8 @@ public final class Entry {
         OWED
     }
 
+    public static final int NOT_ROOM = -1;
+
     private static final Attention[] ATTENTIONS = Attention.values();
 
     final Handle handle;
@@ -96,6 +98,9 @@ public final class Entry {
 
     /** For the resolver of a step's result: its place's {@link Place#tailCalls}, which stays behind if the vat moves. */
     int tailCalls;
+
+    /** For a vat's own promise of room, from version 5 on: the connection. */
+    public int roomOn = NOT_ROOM;
 
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;
@@ -238,7 +243,7 @@ public final class Entry {
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters().write(out, Waiter::write);
-            out.choice(attention).flag(isPinned);
+            out.choice(attention).number(2L * (roomOn - NOT_ROOM) + (isPinned ? 1 : 0));
         } else {
             out.number(tailCalls);
         }
@@ -266,7 +271,9 @@ public final class Entry {
             entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
             entry.attention = in.choice(ATTENTIONS);
-            entry.isPinned = in.flag();
+            int roomAndPin = in.count();
+            entry.roomOn = roomAndPin / 2 + NOT_ROOM;
+            entry.isPinned = roomAndPin % 2 == 1;
         } else {
             entry.tailCalls = in.count();
         }
