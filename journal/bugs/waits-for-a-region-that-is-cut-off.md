@@ -27,7 +27,7 @@ Gina passes `p` to Rob, and her watch is held up.
 **What failed.** An early trial gave a copy that follows no calls no fence at all. Dozens of seeds failed, since its release could overtake its count.
 The first form of this fix let Rob's watches for others pass Gina's. One random run in 250 then never ended: a value that holds its own promise starts a watch with each answer, until the first one is answered.
 
-**Left.** Rob hears the outcome of `p` only after the heal, so a step that awaits it waits. [Escrow](../diversions.md#cuts-that-come-close-together) usually delivers the watch sooner.
+**Later.** Rob still heard the outcome of `p` only after the heal. He now sends a [spare watch](outcome-waited-for-its-giver.md).
 
 **Cost.** A passed promise carries its fence, which is mostly one position or none. A plain call pays nothing.
 

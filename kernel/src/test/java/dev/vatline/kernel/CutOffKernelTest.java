@@ -129,10 +129,8 @@ class CutOffKernelTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the giver's watch asks the promise's home for the outcome",
-            withExceptions = AssertionError.class)
     void aStepThatAwaitsAPromiseDoesNotWaitForTheKernelThatPassedItOn() {
+        script.rig.raiseVersion();
         Act.MakePromise made = client.makePromise();
         script.on("hand", play -> play.tell(play.argument(0), "wait", play.argument(1)));
         script.on("wait", play -> {
@@ -147,6 +145,36 @@ class CutOffKernelTest {
         script.rig.clock.runFor(CUT_MILLIS / 2);
 
         assertThat(script.seen).containsExactly("given", "settled");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"handOn", "crash", "move", "lateOutcome"})
+    void suchAStepRunsOnceAndLeavesNothing(String twist) {
+        script.rig.raiseVersion();
+        Act.MakePromise made = client.makePromise();
+        script.on("hand", play -> play.tell(play.argument(0), twist.equals("handOn") ? twist : "wait", play.argument(1)));
+        script.on("handOn", play -> play.tell(play.makeObject(), "wait", play.argument(0)));
+        script.on("wait", play -> play.await(play.argument(0), value("settled")));
+        script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);
+        client.tell(vats[CUT_OFF], "hand", vats[1], made.promise());
+        script.rig.clock.runFor(1000);
+        switch (twist) {
+            case "crash" -> script.rig.machines.get(1).crash(100);
+            case "move" -> client.await(script.move(vats[1], 1, 0));
+            case "lateOutcome" -> script.rig.clock.runFor(CUT_MILLIS + 10_000);
+            default -> {}
+        }
+
+        client.resolve(made, vats[0]);
+        script.rig.clock.runFor(CUT_MILLIS / 4);
+
+        assertThat(script.seen).containsExactly("settled");
+        script.rig.clock.runFor(CUT_MILLIS);
+        if (twist.equals("move")) {
+            client.await(script.move(vats[1], 0, 1));
+        }
+        script.finish();
+        assertThat(script.seen).containsExactly("settled");
     }
 
     @Test

@@ -91,6 +91,7 @@ class FormatsTest {
                 new Frame.Count(OBJECT, 0),
                 new Frame.Count(OBJECT, -15),
                 new Frame.Watch(PROMISE, true, WATCHER),
+                new Frame.SpareWatch(PROMISE, POSITION, WATCHER),
                 new Frame.Resolved(VAT, TICKET, ANSWER),
                 new Frame.Resolved(VAT, TICKET, Answer.of(FAILURE)),
                 new Frame.Close(PROMISE, true, TICKET, Frame.Reach.MARKER, VIA),

@@ -12,6 +12,7 @@ public sealed interface Frame
                 MoveFrame,
                 Frame.Count,
                 Frame.Watch,
+                Frame.SpareWatch,
                 Frame.Resolved,
                 Frame.Close,
                 Frame.Splice,
@@ -34,6 +35,13 @@ public sealed interface Frame
      * @param holds whether it also adds one to the count of its first place
      */
     record Watch(long target, boolean holds, Watcher watcher) implements Frame {}
+
+    /**
+     * Stands in for a giver's watch, and does nothing if that has passed. It is sent from version 5 on.
+     *
+     * @param original the position of that watch, or of a frame that follows it
+     */
+    record SpareWatch(long target, long original, Watcher watcher) implements Frame {}
 
     /**
      * Answers a {@link Watcher}, directly.
@@ -164,6 +172,7 @@ public sealed interface Frame
                 out.tag(1).name(target).flag(change < 0).number(Math.abs(change));
             case Watch watch ->
                 watch.watcher.write(out.tag(2).name(watch.target).flag(watch.holds));
+            case SpareWatch spare -> spare.watcher.write(out.tag(33).name(spare.target).name(spare.original));
             case Resolved resolved ->
                 resolved.answer.writeFields(out.tag(3).name(resolved.holder).name(resolved.ticket));
             case Close close ->
@@ -207,6 +216,7 @@ public sealed interface Frame
             case MoveFrame.TAG -> MoveFrame.readFields(in.tag(), in);
             case 1 -> new Count(in.name(), in.flag() ? -in.amount() : in.amount());
             case 2 -> new Watch(in.name(), in.flag(), Watcher.read(in));
+            case 33 -> new SpareWatch(in.name(), in.name(), Watcher.read(in));
             case 3 -> new Resolved(in.name(), in.name(), Answer.readFields(in));
             case 4 -> new Close(in.name(), in.flag(), in.name(), in.choice(Reach.values()), in.names());
             case 5 -> new Splice(in.name(), in.name(), in.amount());

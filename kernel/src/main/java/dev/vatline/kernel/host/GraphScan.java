@@ -128,6 +128,7 @@ public final class GraphScan {
                     DECISIONS,
                     ALIASES,
                     LINED_TIMERS,
+                    PASSED_PROMISES,
                     REQUESTED_NAMES,
                     FOLLOWING_REQUESTS,
                     VATS_AHEAD -> List.of();

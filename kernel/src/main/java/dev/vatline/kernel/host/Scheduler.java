@@ -110,6 +110,7 @@ public record Scheduler(
                     protocol.router.release(new Agenda.Task(Agenda.Kind.REQUEST, alarm.detail()));
                 }
             }
+            case WATCHES -> protocol.spareWatches.ring(alarm);
             case CONNECTION -> protocol.connections.ring(alarm);
         }
     }

@@ -114,7 +114,9 @@ public record Forwarding(
             enqueue(close.target(), place, close);
             return;
         }
-        if (!isCancelled && close.ticket() != place.cancelledTicket) {
+        // A spare watch with the same ticket may have gone on already.
+        boolean mayHaveTwin = place.isResolved() && !Names.isPromise(close.ticket());
+        if ((!isCancelled || mayHaveTwin) && close.ticket() != place.cancelledTicket) {
             cancelElsewhere(close, place);
         }
         places.tend(close.target(), place);

@@ -69,6 +69,9 @@ public record LostFrames(Links links, Abandonments abandonments, Transit transit
         if (frame instanceof Frame.Resolved) {
             return frame;
         }
+        if (frame instanceof Frame.SpareWatch) {
+            return null;
+        }
         links.strand(position);
         places.doubtCounts(countedBy(frame));
         return switch (frame) {

@@ -32,6 +32,7 @@ public final class Protocol {
     public final UnseenResults unseen;
     final Pruning pruning;
     public final Shortening shortening;
+    public final SpareWatches spareWatches;
     public final Adoption adoption;
     public final Retirement retirement;
     public final Places places;
@@ -78,9 +79,10 @@ public final class Protocol {
         pruning = new Pruning(store, links, homes, clists, abandonments);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists, settings.caps().turnReferences() / 4);
-        adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops);
+        spareWatches = new SpareWatches(store, alarms, links, clists);
+        adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops, spareWatches);
         retirement =
-                new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen);
+                new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen, spareWatches);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(
                 store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, failures);

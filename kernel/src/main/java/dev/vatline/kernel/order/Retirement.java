@@ -52,6 +52,7 @@ public final class Retirement {
     private final Shortening shortening;
     private final Loops loops;
     private final UnseenResults unseen;
+    private final SpareWatches spareWatches;
     private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
@@ -66,7 +67,8 @@ public final class Retirement {
             CLists clists,
             Shortening shortening,
             Loops loops,
-            UnseenResults unseen) {
+            UnseenResults unseen,
+            SpareWatches spareWatches) {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
@@ -78,6 +80,7 @@ public final class Retirement {
         this.shortening = shortening;
         this.loops = loops;
         this.unseen = unseen;
+        this.spareWatches = spareWatches;
         spans = store.table(Space.LINGERING_SPANS, Span::write, Span::read);
         lingerers = new Queues<>(store.table(
                 Space.LINGERING,
@@ -133,6 +136,7 @@ public final class Retirement {
         if (entry != null) {
             entry.arriveFrom(source);
             handles.bringAlong(vat, entry.handle);
+            spareWatches.note(vat, entry);
         }
         clists.putCopy(vat, name, entry);
         if (entry != null && entry.mentions == 0) {

@@ -166,6 +166,7 @@ public final class Router {
             case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
+            case Frame.SpareWatch spare -> standIn(spare);
             case Frame.Close close
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
@@ -243,6 +244,14 @@ public final class Router {
         }
         if (!mailboxes.postIfOpen(export.vat, new Mail.Delivery(call))) {
             replies.reject(call, export.vat == Names.NONE ? Errors.notCallable() : Errors.vatEnded());
+        }
+    }
+
+    /** The close that cancels a watch follows the original, so it cannot have come yet either. */
+    private void standIn(Frame.SpareWatch spare) {
+        Place place = gate.awaits(spare.original()) ? places.edit(spare.target()) : null;
+        if (place != null) {
+            forwarding.watch(new Frame.Watch(spare.target(), false, spare.watcher()), place);
         }
     }
 

@@ -25,7 +25,9 @@ public final class Alarms {
         /** The vat's {@linkplain TimerLines line} may have timers that are due. */
         LINE,
         /** The request to the host or the heavy frame, at the position in the detail, may pass the gate. */
-        REQUEST
+        REQUEST,
+        /** The id is a lot of passed promises, which may need spare watches. From version 5 on. */
+        WATCHES
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

@@ -158,7 +158,9 @@ public enum Space {
     /** (hash of a name, 0): the requests about it that wait at the gate. From version 5 on. */
     REQUESTED_NAMES(78),
     /** (position, 0): the requests that this one follows. From version 5 on. */
-    FOLLOWING_REQUESTS(79);
+    FOLLOWING_REQUESTS(79),
+    /** (id, 0): some entries of promises that vats were given in the last seconds. From version 5 on. */
+    PASSED_PROMISES(80);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

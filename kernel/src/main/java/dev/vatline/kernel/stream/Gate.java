@@ -368,6 +368,11 @@ public final class Gate {
                 && (link.parked == 0 || (parked.peek(position, 0) == null && !isInLot(position)));
     }
 
+    /** Whether a position on a link into this kernel has yet to pass, and still can. */
+    public boolean awaits(long position) {
+        return !hasPassed(position) && !isLost(position);
+    }
+
     private boolean isInLot(long position) {
         long index = position % LOT_FRAMES;
         Parked first =
