@@ -15,4 +15,6 @@ A pause lasts at most 250 ms, so one large send cannot stop a vat for minutes. S
 **Costs.** A call within its window pays one comparison. In a vat that pauses, every call waits behind the sending turns ahead of it in the inbox, even one that would release the flood. Resolutions from other vats are not held up.
 That wait can be long. On three real nodes, a loop that made workers faster than they ran, each sending 16 kB, was slowed and not cut. But its inbox had grown, and one unrelated call to that vat took 134 s.
 
+From cluster version 5, [only the senders wait](bugs/whole-vat-paused-near-the-cap.md).
+
 **Test.** `ManySendersTest`, and the random runs with low caps.

@@ -12,7 +12,6 @@ import dev.vatline.wire.Act;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat is slowed before it is cut, however many of its objects share a flood. */
 class ManySendersTest {
@@ -74,10 +73,8 @@ class ManySendersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "near the hard cap the whole vat pauses after each sending turn",
-            withExceptions = AssertionError.class)
     void aCallThatSendsNothingDoesNotWaitForTheSlowedWorkersAheadOfIt() {
+        script.rig.raiseVersion();
         script.on("work", this::send);
         script.on(
                 "hire",

@@ -108,16 +108,20 @@ public final class Window {
     }
 
     /**
-     * How long a whole vat pauses after a turn has sent past its window. Each object may go at the slowest pace, so many
+     * How long all of a vat's senders pause after a turn has sent past its window. Each object may go at the slowest pace, so many
      * together would race to the hard cap. From a third of that, the vat is slowed as an object is from the soft limit.
      */
     public static long pauseMillis(long sentBytes, long undeliveredBytes, long hardBytes, long slowestBytesPerSecond) {
-        long fromBytes = Math.max(1, hardBytes / 3);
+        long fromBytes = nearCapBytes(hardBytes);
         return undeliveredBytes <= fromBytes
                 ? 0
                 : Math.min(
                         HELD_POLL_MILLIS,
                         sentBytes * 1000 / heldPace(undeliveredBytes, fromBytes, slowestBytesPerSecond));
+    }
+
+    public static long nearCapBytes(long hardBytes) {
+        return Math.max(1, hardBytes / 3);
     }
 
     /** Whether a source with nothing under way may only be between two leaders, and about to go on. */

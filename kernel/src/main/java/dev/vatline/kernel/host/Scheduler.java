@@ -110,6 +110,7 @@ public record Scheduler(
                     protocol.router.release(new Agenda.Task(Agenda.Kind.REQUEST, alarm.detail()));
                 }
             }
+            case SENDER -> pacing.rationing.ring(alarm.vat());
             case WATCHES -> protocol.spareWatches.ring(alarm);
             case CONNECTION -> protocol.connections.ring(alarm);
         }
@@ -301,6 +302,7 @@ public record Scheduler(
             case Mail.Due(long continuation) -> resume(vat, continuation, true);
             case Mail.NextRequest turn -> protocol.hostCallers.giveTurn(turn);
             case Mail.Resume _ -> {}
+            case Mail.NextSender _ -> parking.serveNextSender(vat);
             case Mail.ResumeAll all -> parking.wakeSome(vat, all);
             case Mail.RetryParked retry -> parking.parkedTurns.retrySome(retry);
         }

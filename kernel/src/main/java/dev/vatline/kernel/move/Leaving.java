@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.kernel.vat.Rationing;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
@@ -202,6 +203,7 @@ public final class Leaving {
                             move, new MoveFrame.Signal(Step.OFFER, move.vat, move.id, store.kernel(), timeOf(move)));
                 }
                 case COPYING -> {
+                    Rationing.prepareMove(store, vats, move.vat);
                     move.enter(Phase.STOPPED);
                     stops.add(move.vat);
                     heldTurns.remove(move.vat);

@@ -341,6 +341,15 @@ public final class Connections {
                         ofTurn.bytes(), row.undeliveredBytes, caps.hardBytes(), caps.slowestBytesPerSecond());
     }
 
+    public boolean isNearCap(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        return row != null && row.undeliveredBytes > Window.nearCapBytes(caps.hardBytes());
+    }
+
+    public boolean isAnyNearCap(long vat) {
+        return Arrays.stream(of(vat)).anyMatch(connection -> isNearCap(vat, (int) connection));
+    }
+
     /** Whether a source may go on in spite of a debt. */
     public boolean isSmall(Debt debt) {
         return debt.bytes() * 1000 <= caps.slowestBytesPerSecond() * Window.FREE_DEBT_MILLIS;

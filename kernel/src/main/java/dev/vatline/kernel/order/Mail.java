@@ -31,6 +31,9 @@ public sealed interface Mail {
     /** As {@link Resume}, for all of the vat's objects from this one up. It is written from version 5 on. */
     record ResumeAll(long fromObject) implements Mail {}
 
+    /** One of the vat's objects that wait to send near the hard cap may go on. It is written from version 5 on. */
+    record NextSender() implements Mail {}
+
     /** For the system vat: a program's parked turns are to run again, from this id up. */
     record RetryParked(String program, long fromId) implements Mail {}
 
@@ -51,6 +54,7 @@ public sealed interface Mail {
                 out.tag(4).text(program).name(fromId);
             case Due(long continuation) -> out.tag(5).name(continuation);
             case NextRequest(long flow, long position) -> out.tag(6).name(flow).name(position);
+            case NextSender _ -> out.tag(8);
             case ResumeAll(long fromObject) -> out.tag(7).name(fromObject);
         }
     }
@@ -66,6 +70,7 @@ public sealed interface Mail {
             case 5 -> new Due(in.name());
             case 6 -> new NextRequest(in.name(), in.name());
             case 7 -> new ResumeAll(in.name());
+            case 8 -> new NextSender();
             default -> throw Decoder.unknown("mail", tag);
         };
     }

@@ -27,7 +27,9 @@ public final class Alarms {
         /** The request to the host or the heavy frame, at the position in the detail, may pass the gate. */
         REQUEST,
         /** The id is a lot of passed promises, which may need spare watches. From version 5 on. */
-        WATCHES
+        WATCHES,
+        /** The vat's next sender may have a turn. From version 5 on. */
+        SENDER
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Slows the objects that send past their connections' windows. Such an object's calls and continuations wait in queues of its
- * own until its debt is paid, and the rest of its vat goes on. Only near the hard cap does the whole vat pause.
+ * own until its debt is paid, and the rest of its vat goes on. Near the hard cap they are also {@linkplain Rationing slowed together}.
  */
 public final class Pacing {
 
@@ -61,6 +62,7 @@ public final class Pacing {
         }
     }
 
+    public final Rationing rationing;
     public final Queues<Call> calls;
     public final Queues<Long> continuations;
 
@@ -76,6 +78,7 @@ public final class Pacing {
         this.alarms = alarms;
         this.protocol = protocol;
         paces = store.table(Space.PACES, Pace::write, Pace::read);
+        rationing = new Rationing(store, vats, alarms, protocol);
         calls = vats.pacedCalls;
         continuations = new Queues<>(store.table(Space.PACED_CONTINUATIONS, (id, out) -> out.name(id), Decoder::name));
     }
@@ -112,7 +115,12 @@ public final class Pacing {
         }
         pace.debt.add(actor.debt());
         pace.slowsContinuations |= isContinuation;
-        vat.pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
+        long pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
+        if (store.version() < Versions.SECOND) {
+            vat.pauseMillis = pauseMillis;
+        } else if (pauseMillis > 0) {
+            rationing.pause(vat.id, pauseMillis);
+        }
     }
 
     /** Whether some of an object's steps wait until it has paid for what it sent on a connection. */

@@ -45,9 +45,19 @@ public final class Parking {
         public Span calls = new Span();
         public Span steps = new Span();
 
+        /** Unless it is zero, only the steps before this index go before the first call. It is set from version 5 on. */
+        long stepsFirst;
+
+        boolean isCallNext() {
+            return steps.isEmpty() || (stepsFirst != 0 && steps.head() >= stepsFirst);
+        }
+
         void write(Encoder out) {
             calls.write(out.name(parked).flag(isCallTried));
             steps.write(out);
+            if (stepsFirst != 0) {
+                out.number(stepsFirst);
+            }
         }
 
         public static Stall read(Decoder in) {
@@ -56,6 +66,7 @@ public final class Parking {
             stall.isCallTried = in.flag();
             stall.calls = Span.read(in);
             stall.steps = Span.read(in);
+            stall.stepsFirst = in.remaining() > 0 ? in.number() : 0;
             return stall;
         }
     }
@@ -208,7 +219,29 @@ public final class Parking {
         return stalls.peek(vat.id, object) != null && pacing.allowsTurn(vat.id, object) && letOneOut(vat, object);
     }
 
+    public void serveNextSender(Vat vat) {
+        pacing.rationing.serveNext(vat.id, object -> !isOfOneStep(object) && serve(vat, object));
+    }
+
+    private boolean serve(Vat vat, long object) {
+        Stall stall = stallOf(vat.id, object);
+        if (stall.stepsFirst == 0 && stall.parked == Names.NONE && !stall.calls.isEmpty()) {
+            // A loop of sending steps always has one waiting, and must not keep the calls out.
+            Objects.requireNonNull(stalls.edit(vat.id, object)).stepsFirst = stall.steps.tail();
+        }
+        boolean hasGone = pacing.isPaced(vat.id, object) ? drainPaced(vat, object) : letOneOut(vat, object);
+        if (hasGone) {
+            wake(vat, object);
+        }
+        return hasGone;
+    }
+
     private boolean letOneOut(Vat vat, long object) {
+        vat.isTurnDeferred = false;
+        return tryNext(vat, object) && !vat.isTurnDeferred;
+    }
+
+    private boolean tryNext(Vat vat, long object) {
         Stall stall = stalls.edit(vat.id, object);
         if (stall == null) {
             return false;
@@ -218,7 +251,7 @@ public final class Parking {
             return false;
         }
         Call call = stall.calls.isEmpty() ? null : calls.get(object, stall.calls.head());
-        boolean isCallNext = parked == null ? stall.steps.isEmpty() : parked.isCall;
+        boolean isCallNext = parked == null ? stall.isCallNext() : parked.isCall;
         if (parked != null && parked.decision == ParkedTurns.Decision.FAIL) {
             failParked(vat, stall, parked);
         } else if (isCallNext && call != null && putsOff(vat, call)) {
@@ -288,6 +321,7 @@ public final class Parking {
     /** Drops what is in memory of a vat that is no longer here. */
     public void forget(long vat) {
         prunedCalls.forget(vat);
+        pacing.rationing.forget(vat);
     }
 
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
@@ -422,8 +456,9 @@ public final class Parking {
     private void park(Vat vat, Stall stall, long id, long object, boolean isCall, Turn attempt) {
         if (attempt.isParked()) {
             stall.parked = id;
+            stall.stepsFirst = 0;
             parkedTurns.park(id, vat.id, object, isCall, attempt);
-        } else if (!pacing.isPaced(vat.id, object)) {
+        } else if (!pacing.isPaced(vat.id, object) && !vat.isTurnDeferred) {
             // The turn is held. If it is forgotten, this has it run again, and before any later timer.
             vats.resumeFirst(vat, object);
         }
@@ -436,6 +471,7 @@ public final class Parking {
 
     private Call popCall(Vat vat, long object, Stall stall) {
         Call call = calls.pop(object, stall.calls);
+        stall.stepsFirst = 0;
         if (stall.isCallTried) {
             stall.isCallTried = false;
             protocol.clists.unmention(vat.id, call.steps().first().value().references());

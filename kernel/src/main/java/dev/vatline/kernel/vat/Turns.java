@@ -418,8 +418,9 @@ public final class Turns {
          * things last, which no correction of the time shortens.
          */
         boolean waits(Turn turn, boolean isSavedMessage) {
-            if (lacksHeap) {
-                vat.awaitedHeapBytes = heapBytes;
+            vat.isTurnDeferred = !lacksHeap && pacing.rationing.defers(vat.id, turn);
+            if (lacksHeap || vat.isTurnDeferred) {
+                vat.awaitedHeapBytes = lacksHeap ? heapBytes : 0;
                 decide(false);
                 return true;
             }

@@ -39,6 +39,9 @@ public final class Vat {
     /** Set by a turn that ends its slice. It is not stored. */
     public long pauseMillis;
 
+    /** Whether its last turn must wait for its {@linkplain Rationing ration}. It is not stored. */
+    boolean isTurnDeferred;
+
     /** What its last turn must {@linkplain HeapWaits claim} before it can take effect. It is not stored. */
     public long awaitedHeapBytes;
 

@@ -1,0 +1,93 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.wire.Act;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Near the hard cap a vat's senders take turns, and nothing else of the vat waits. */
+class RationingTest {
+    private static final int HARD_BYTES = 1 << 20;
+    private static final int SEND_BYTES = 10_000;
+    private static final int WORKERS = 300;
+
+    private final Script script =
+            new Script(Settings.DEFAULT.with(new Caps(HARD_BYTES / 16, HARD_BYTES, 1L << 34, 64 << 10, 1_000_000)));
+    private final Caller client = script.client;
+    private final long ann = script.vat("ann", 1);
+    private final long bob = script.vat("bob", 2);
+    private final Act.MakePromise dam = client.makePromise();
+    private int sends;
+
+    RationingTest() {
+        script.rig.raiseVersion();
+        script.on("work", this::send);
+        script.on("hire", play -> IntStream.range(0, play.number())
+                .forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "crash", "move"})
+    void workersAreSlowedButNotStoppedAndRegainTheirSpeed(String twist) {
+        client.ask(ann, "hire " + WORKERS, dam.promise());
+        script.rig.clock.runFor(1000);
+        switch (twist) {
+            case "crash" -> script.rig.machines.get(1).crash(10);
+            case "move" -> client.await(script.move(ann, 1, 2));
+            default -> {}
+        }
+        int before = sends;
+        script.rig.clock.runFor(2000);
+        assertThat(sends).isBetween(before + 5, HARD_BYTES / SEND_BYTES);
+
+        client.resolve(dam, bob);
+        script.rig.clock.runFor(4000);
+
+        assertThat(script.seen).filteredOn("m"::equals).hasSize(WORKERS);
+    }
+
+    @Test
+    void manyLoopsAreSlowedTogether() {
+        script.on("work", this::sendForEver);
+        client.ask(ann, "hire 30", dam.promise());
+        script.rig.clock.runFor(3000);
+
+        assertThat(sends).isBetween(HARD_BYTES / SEND_BYTES / 2, HARD_BYTES / SEND_BYTES);
+        assertThat(millisToPing()).isLessThan(500);
+    }
+
+    @Test
+    void aLoopOfSendingStepsLetsItsOwnObjectsCallsIn() {
+        script.on("work", this::sendForEver);
+        client.tell(ann, "work", dam.promise());
+        client.ask(ann, "hire 3", dam.promise());
+        script.rig.clock.runUntil("it was near the cap", () -> sends > 70);
+
+        assertThat(millisToPing()).isLessThan(2000);
+    }
+
+    private long millisToPing() {
+        long startMillis = script.rig.clock.wallMillis();
+        client.ask(ann, "ping");
+        return script.rig.clock.wallMillis() - startMillis;
+    }
+
+    private void send(Play play) {
+        play.delivery.whenSaved(() -> sends++);
+        play.act(new Act.Send(play.argument(0), padded("m", SEND_BYTES), Names.NONE));
+    }
+
+    private void sendForEver(Play play) {
+        send(play);
+        long id = play.delivery.fresh(Names.Kind.RECORD);
+        play.act(new Act.Await(id, play.self(), value("work", play.argument(0)), new long[0], 0, Act.Await.NEVER));
+    }
+}
