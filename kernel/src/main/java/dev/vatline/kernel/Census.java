@@ -11,7 +11,7 @@ package dev.vatline.kernel;
  * @param heldFrames frames in inboxes, in places' queues and at the gate
  * @param unacknowledgedFrames frames in outboxes
  * @param failures that nobody observed, and that have not been dismissed
- * @param stalledTurns calls and steps that are parked, or wait behind one that is
+ * @param stalledTurns calls and steps that are parked, wait to send near the hard cap, or wait behind one that does either
  * @param anomalies frames that named something that does not exist, since this leader started. Zero among sound kernels.
  */
 public record Census(

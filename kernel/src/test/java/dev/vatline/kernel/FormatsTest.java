@@ -160,6 +160,7 @@ class FormatsTest {
                         tuple("COUNT", OBJECT, 0L, 0L, 0),
                         tuple("COUNT", OBJECT, 0L, 0L, 0),
                         tuple("WATCH", PROMISE, TICKET, 0L, 0),
+                        tuple("WATCH", PROMISE, TICKET, 0L, 0),
                         tuple("ANSWER", VAT, TICKET, 0L, 3),
                         tuple("ANSWER", VAT, TICKET, 0L, 0),
                         tuple("CLOSE", PROMISE, 0L, TICKET, 0),
