@@ -25,7 +25,7 @@ So a caller that passes the object itself for a number, and goes on calling thro
 
 A step that awaits one promise, and cannot read that one, now stops nothing. One that also awaited a promise of its vat's own object stops that object if a call comes through it. That is a known issue.
 To let other callers pass, the vat would have to know which calls follow the waiting one. Fences say so, but a sender forgets a position once it has passed the gate, which can be before the step even exists.
-So every call through a promise would have to keep its position open until its turn, also across a move. That was weighed, and not built.
+So every call through a promise would have to keep its position open until its turn, also across a move. That was weighed, and not built. Without it two histories look alike to the vat: the later caller looked the object up itself, or got it from the first caller after that one's call had passed the gate. Its call has an empty fence in both, and must wait in the second.
 
 The random runs found one mistake in the chosen design at once: a step that was first parked with its object, and then alone, kept its object's name, so a retry woke the wrong stall.
 

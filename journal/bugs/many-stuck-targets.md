@@ -12,6 +12,6 @@ Found by: a model that read the code.
 
 **Cost.** Such a link gets 16 KiB a second. A packet can end with the filter, and a stand-in's row with a name.
 
-**Left.** The filter is of little use past 100,000 targets. Frames that a retiring kernel relays are not listed.
+**Left.** The filter was of little use past 100,000 targets, and [now grows](filter-of-stuck-targets-filled.md). Frames that a retiring kernel relays are not listed.
 
 **Test.** `StuckFramesTest` and `StuckListTest`.

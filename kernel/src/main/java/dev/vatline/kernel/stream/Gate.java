@@ -461,6 +461,7 @@ public final class Gate {
             ownListMillis = sender == store.kernel() ? store.timeMillis() : ownListMillis;
         }
         stuckFrames.put(sender, stuck);
+        stuck.mayGrow = store.version() >= Versions.SECOND;
         long last = Math.min(received(sender), abandonments.reportable(sender));
         if (stuck.through < last && !isOwnMovingLine(sender)) {
             stuck.through = extend(stuck, sender, last);

@@ -29,6 +29,10 @@ final class StuckFrames {
 
     long through;
 
+    /** False before version 5, whose readers know a filter of only one size. */
+    boolean mayGrow = true;
+
+
     private @Nullable Others others;
     private long dueMillis;
 
@@ -46,7 +50,7 @@ final class StuckFrames {
         others = others == null
                 ? new Others(new TargetFilter(), new Stretch(sequence, sequence))
                 : new Others(others.targets, new Stretch(others.stretch.first, sequence));
-        others.targets.add(target);
+        others.targets.add(target, mayGrow);
     }
 
     /** Whether it may be sent now. If so, it is taken to have been. */
@@ -54,7 +58,7 @@ final class StuckFrames {
         if (nowMillis < dueMillis) {
             return false;
         }
-        dueMillis = others == null ? 0 : nowMillis + FILTER_MILLIS;
+        dueMillis = others == null ? 0 : nowMillis + FILTER_MILLIS * others.targets.growth();
         return true;
     }
 

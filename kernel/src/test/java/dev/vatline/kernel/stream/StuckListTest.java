@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a sender makes of a list of stuck frames that has more targets than it can name. */
 class StuckListTest {
@@ -34,9 +33,6 @@ class StuckListTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the filter has a fixed size, and so many targets fill it",
-            withExceptions = AssertionError.class)
     void nearlyAllOthersHavePassedBesideVeryManyStuckTargets() {
         int targets = 15 * TARGETS;
         StuckFrames listed = new StuckFrames(PASSED);
@@ -44,8 +40,14 @@ class StuckListTest {
                 .forEach(i -> listed.add(PASSED + 2L * i - 1, Names.of(1, 2L * i - 1, Names.Kind.OBJECT)));
         listed.through = PASSED + 2L * targets;
 
+        Encoder out = new Encoder();
+        listed.write(out);
+        StuckFrames heard = Decoder.whole(out.finish(), StuckFrames::read);
+
+        assertThat(IntStream.rangeClosed(1, targets))
+                .noneMatch(i -> heard.hasPassed(Names.of(1, 2L * i - 1, Names.Kind.OBJECT), PASSED + 2L * i - 1));
         long heldBack = IntStream.rangeClosed(1, targets)
-                .filter(i -> !listed.hasPassed(Names.of(1, 2L * i, Names.Kind.OBJECT), PASSED + 2L * i))
+                .filter(i -> !heard.hasPassed(Names.of(1, 2L * i, Names.Kind.OBJECT), PASSED + 2L * i))
                 .count();
 
         assertThat(heldBack).isLessThan(targets / 50);
