@@ -152,7 +152,8 @@ class CutOffKernelTest {
     void suchAStepRunsOnceAndLeavesNothing(String twist) {
         script.rig.raiseVersion();
         Act.MakePromise made = client.makePromise();
-        script.on("hand", play -> play.tell(play.argument(0), twist.equals("handOn") ? twist : "wait", play.argument(1)));
+        script.on(
+                "hand", play -> play.tell(play.argument(0), twist.equals("handOn") ? twist : "wait", play.argument(1)));
         script.on("handOn", play -> play.tell(play.makeObject(), "wait", play.argument(0)));
         script.on("wait", play -> play.await(play.argument(0), value("settled")));
         script.rig.network.freeze(CUT_OFF, 0, CUT_MILLIS);

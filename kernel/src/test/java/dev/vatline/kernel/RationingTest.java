@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
@@ -30,8 +31,10 @@ class RationingTest {
     RationingTest() {
         script.rig.raiseVersion();
         script.on("work", this::send);
-        script.on("hire", play -> IntStream.range(0, play.number())
-                .forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
+        script.on(
+                "hire",
+                play -> IntStream.range(0, play.number())
+                        .forEach(_ -> play.tell(play.makeObject(), "work", play.argument(0))));
     }
 
     @ParameterizedTest

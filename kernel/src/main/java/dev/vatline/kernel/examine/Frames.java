@@ -36,7 +36,8 @@ public final class Frames {
                 new Site(space, owner, index, holder, obstacle).other(Kind.ANSWER, ticket, Names.NONE, names(answer));
             case MoveFrame _, Frame.Count _, Frame.Renew _ -> site.bare(Kind.COUNT);
             case Frame.Watch watch -> site.other(Kind.WATCH, watch.watcher().ticket(), Names.NONE, LongStream.empty());
-            case Frame.SpareWatch spare -> site.other(Kind.WATCH, spare.watcher().ticket(), Names.NONE, LongStream.empty());
+            case Frame.SpareWatch spare ->
+                site.other(Kind.WATCH, spare.watcher().ticket(), Names.NONE, LongStream.empty());
             case Frame.Close close -> site.other(Kind.CLOSE, Names.NONE, close.ticket(), LongStream.empty());
             case Frame.Unseen _, Frame.Verdict _ -> site.bare(Kind.CLOSE);
             case Frame.Splice _ -> site.bare(Kind.SPLICE);

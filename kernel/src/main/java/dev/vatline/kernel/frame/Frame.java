@@ -172,7 +172,8 @@ public sealed interface Frame
                 out.tag(1).name(target).flag(change < 0).number(Math.abs(change));
             case Watch watch ->
                 watch.watcher.write(out.tag(2).name(watch.target).flag(watch.holds));
-            case SpareWatch spare -> spare.watcher.write(out.tag(33).name(spare.target).name(spare.original));
+            case SpareWatch spare ->
+                spare.watcher.write(out.tag(33).name(spare.target).name(spare.original));
             case Resolved resolved ->
                 resolved.answer.writeFields(out.tag(3).name(resolved.holder).name(resolved.ticket));
             case Close close ->

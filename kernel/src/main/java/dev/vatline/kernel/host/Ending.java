@@ -46,7 +46,12 @@ record Ending(
         switch (mail) {
             case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
             case Mail.Told told -> protocol.replies.discard(told.answer());
-            case Mail.Resume _, Mail.ResumeAll _, Mail.NextSender _, Mail.RetryParked _, Mail.NextRequest _, Mail.Due _ -> {}
+            case Mail.Resume _,
+                    Mail.ResumeAll _,
+                    Mail.NextSender _,
+                    Mail.RetryParked _,
+                    Mail.NextRequest _,
+                    Mail.Due _ -> {}
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {
                     protocol.exports.remove(object);

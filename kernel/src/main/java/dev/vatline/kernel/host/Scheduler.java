@@ -1,6 +1,5 @@
 package dev.vatline.kernel.host;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -27,6 +26,7 @@ import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
 public record Scheduler(
@@ -202,7 +202,10 @@ public record Scheduler(
 
     private void resumeReady(Vat vat, long id, long lastPromise, boolean mayWait) {
         Continuation step = continuations.peek(vat.id, id);
-        if (step == null || !step.needsRoom || step.missing > 0 || !continuations.awaitsRoomAgain(vat.id, id, lastPromise, pacing)) {
+        if (step == null
+                || !step.needsRoom
+                || step.missing > 0
+                || !continuations.awaitsRoomAgain(vat.id, id, lastPromise, pacing)) {
             resume(vat, id, step, mayWait);
         }
     }

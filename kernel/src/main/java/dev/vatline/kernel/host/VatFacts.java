@@ -98,7 +98,8 @@ record VatFacts(
                                 new Frame.Resolved(key.major(), told.ticket(), told.answer())));
                     case Mail.Unheld _,
                             Mail.Resume _,
-                            Mail.ResumeAll _, Mail.NextSender _,
+                            Mail.ResumeAll _,
+                            Mail.NextSender _,
                             Mail.RetryParked _,
                             Mail.NextRequest _,
                             Mail.Due _ -> List.of();

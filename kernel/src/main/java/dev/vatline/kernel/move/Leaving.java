@@ -1,6 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.kernel.vat.Rationing;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
@@ -15,6 +14,7 @@ import dev.vatline.kernel.vat.HeldTurns;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.MoveOut.Phase;
 import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Rationing;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;

@@ -12,7 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Merges references that have arrived into a c-list, which has one entry for each name however often it comes. */
-public record Adoption(int self, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops, SpareWatches spareWatches) {
+public record Adoption(
+        int self,
+        Handles handles,
+        CLists clists,
+        Transit transit,
+        Shortening shortening,
+        Loops loops,
+        SpareWatches spareWatches) {
     /** Adopts copies. Each leaves again at the end of the step, unless the holder has mentioned it by then. */
     public void adopt(long holder, List<Copy> arrived) {
         if (arrived.isEmpty()) {

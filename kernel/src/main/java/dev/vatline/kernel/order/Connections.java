@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;

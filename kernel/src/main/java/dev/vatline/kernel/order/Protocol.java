@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.NamedRequests;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.store.Agenda;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Aliases;
 import dev.vatline.kernel.stream.Gate;
 import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.NamedRequests;
 import dev.vatline.kernel.stream.Seams;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -64,7 +64,8 @@ public final class Protocol {
         seams = new Seams(store, agenda);
         hostCallers = new HostCallers(store, agenda, alarms, mailboxes);
         namedRequests = new NamedRequests(store, agenda);
-        Gate gate = new Gate(store, exports::nextKernel, hostCallers::holdsBack, namedRequests, agenda, seams, abandonments);
+        Gate gate = new Gate(
+                store, exports::nextKernel, hostCallers::holdsBack, namedRequests, agenda, seams, abandonments);
         links = new Links(
                 store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 
@@ -81,8 +82,8 @@ public final class Protocol {
         Loops loops = new Loops(clists, settings.caps().turnReferences() / 4);
         spareWatches = new SpareWatches(store, alarms, links, clists);
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops, spareWatches);
-        retirement =
-                new Retirement(store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen, spareWatches);
+        retirement = new Retirement(
+                store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen, spareWatches);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(
                 store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, failures);

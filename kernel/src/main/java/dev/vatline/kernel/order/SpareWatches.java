@@ -49,7 +49,8 @@ public final class SpareWatches {
                 Handle handle = entry.handle;
                 int kernel = entry.origin == Homes.NOWHERE ? store.kernel() : entry.origin;
                 links.post(handle.home, handle.fence(), false)
-                        .fill(new Frame.SpareWatch(handle.name, handle.refill, Watcher.of(kernel, Names.NONE, entry.ticket)));
+                        .fill(new Frame.SpareWatch(
+                                handle.name, handle.refill, Watcher.of(kernel, Names.NONE, entry.ticket)));
             }
         }
     }
@@ -64,8 +65,7 @@ public final class SpareWatches {
             lastLot = store.fresh(Names.Kind.RECORD);
             lastLotMillis = store.timeMillis();
             lot = lots.add(lastLot, 0, new ArrayList<>());
-            alarms.set(
-                    lastLotMillis + PATIENCE_MILLIS, new Alarms.Alarm(Alarms.Kind.WATCHES, Names.NONE, lastLot, 0));
+            alarms.set(lastLotMillis + PATIENCE_MILLIS, new Alarms.Alarm(Alarms.Kind.WATCHES, Names.NONE, lastLot, 0));
         }
         lot.add(new Key(holder, entry.handle.name));
     }

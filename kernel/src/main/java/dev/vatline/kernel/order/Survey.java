@@ -486,7 +486,13 @@ public final class Survey extends Tally {
                 hasLateArrivals |= signal.step() == MoveFrame.Step.ARRIVED && vats.hasLostBirthKernel(signal.vat());
             case MoveFrame _ -> {}
             case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
-            case Frame.SpareWatch _, Frame.Unseen _, Frame.Debit _, Frame.Inquiry _, Frame.Retired _, Frame.Stranded _, Frame.Renew _ -> {}
+            case Frame.SpareWatch _,
+                    Frame.Unseen _,
+                    Frame.Debit _,
+                    Frame.Inquiry _,
+                    Frame.Retired _,
+                    Frame.Stranded _,
+                    Frame.Renew _ -> {}
         }
     }
 

@@ -1,15 +1,15 @@
 package dev.vatline.kernel.stream;
 
-import dev.vatline.kernel.turn.Surroundings;
-import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.NameUse;
+import dev.vatline.kernel.turn.Surroundings;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +35,8 @@ public final class NamedRequests {
         long[] fenceFor(boolean isChange) {
             long[] fence = Fence.of(change);
             return isChange
-                    ? Fence.union(fence, reads.values().stream().mapToLong(it -> it).toArray())
+                    ? Fence.union(
+                            fence, reads.values().stream().mapToLong(it -> it).toArray())
                     : fence;
         }
 
@@ -156,6 +157,8 @@ public final class NamedRequests {
 
     /** Two names with one key would only wait for each other. */
     private static long keyOf(NameUse use) {
-        return UUID.nameUUIDFromBytes(use.name().getBytes(StandardCharsets.UTF_8)).getMostSignificantBits() >>> 2;
+        return UUID.nameUUIDFromBytes(use.name().getBytes(StandardCharsets.UTF_8))
+                        .getMostSignificantBits()
+                >>> 2;
     }
 }

@@ -32,7 +32,6 @@ final class StuckFrames {
     /** False before version 5, whose readers know a filter of only one size. */
     boolean mayGrow = true;
 
-
     private @Nullable Others others;
     private long dueMillis;
 

@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
 import dev.vatline.base.MalformedException;
-
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.wire.Outcome;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
@@ -21,6 +20,7 @@ import dev.vatline.kernel.store.StepCounts;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.order.Actor;

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.base.Versions;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
@@ -60,7 +60,8 @@ public final class Rationing {
     void pause(long vat, long millis) {
         Round round = rounds.computeIfAbsent(vat, _ -> new Round());
         round.pausedUntilMillis = store.timeMillis() + millis;
-        alarms.set(round.pausedUntilMillis, new Alarms.Alarm(Alarms.Kind.SENDER, vat, store.fresh(Names.Kind.RECORD), 0));
+        alarms.set(
+                round.pausedUntilMillis, new Alarms.Alarm(Alarms.Kind.SENDER, vat, store.fresh(Names.Kind.RECORD), 0));
     }
 
     /** Whether a turn must have no effect, and wait. */

@@ -79,7 +79,8 @@ public final class VatTally {
                 case Mail.Told told -> tally.told(key.major(), told);
                 case Mail.Unheld _,
                         Mail.Resume _,
-                        Mail.ResumeAll _, Mail.NextSender _,
+                        Mail.ResumeAll _,
+                        Mail.NextSender _,
                         Mail.RetryParked _,
                         Mail.NextRequest _,
                         Mail.Due _ -> {}

@@ -1,9 +1,9 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;

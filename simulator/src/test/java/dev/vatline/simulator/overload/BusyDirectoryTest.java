@@ -1,26 +1,26 @@
 package dev.vatline.simulator.overload;
 
-import dev.vatline.api.Directory;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.List;
-import dev.vatline.api.Failure;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat in kernel 1 uses the directory in bulk, and each turn takes half a millisecond. Ann, beside it, looks names up. */
 class BusyDirectoryTest {
@@ -93,7 +93,8 @@ class BusyDirectoryTest {
             Blueprint person = Blueprint.of(Person.class);
             return switch (request) {
                 case CREATE -> directory().create("new", User.class, person).nothing();
-                case CREATE_BESIDE -> directory().create("next", User.class, person.beside("new")).nothing();
+                case CREATE_BESIDE ->
+                    directory().create("next", User.class, person.beside("new")).nothing();
                 case LOOK_UP -> call("new");
                 case END -> directory().end("new");
             };
@@ -171,9 +172,12 @@ class BusyDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the creator's kernel knows of its waiting request", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only the creator's kernel knows of its waiting request",
+            withExceptions = AssertionError.class)
     void aVatInAnotherKernelFindsItToo() {
-        User bob = client.await(client.create("bob", User.class, Blueprint.of(Person.class).onKernel(2)));
+        User bob = client.await(
+                client.create("bob", User.class, Blueprint.of(Person.class).onKernel(2)));
 
         assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, bob)));
     }
