@@ -6,7 +6,7 @@ Found by: a review of changed tests, and an independent test of quotas on a real
 
 **Cause.** Parking was meant to save the room of the kept message. It saved none, since the calls behind it wait on the same disk.
 
-**Fix.** A one-way call that throws is always kept. One with a caller to tell is kept until the vat is past its quota by half. [Quotas](../quotas.md#what-a-full-vat-does) has the options.
+**Fix.** A one-way call that throws is always kept. One with a caller to tell has a reserve of half the quota. A first version measured that from the quota alone, so a vat whose quota was set far below its size kept none. [Quotas](../quotas.md#what-a-full-vat-does) has the options.
 
 **Cost.** Past that reserve, a failure whose caller never looks is listed, but cannot be retried.
 

@@ -14,5 +14,7 @@ A process that ends writes its accusation's id beside the turn, so the next one 
 
 **What stays.** A node cannot tell a kill from a turn that halts its process. Two kills in two tries in a row of one call, or of equal calls with none run in between since the first was reported, still park it.
 The retry runs it, also if [another node that ended in that turn comes back late](late-accusation-parked-a-retry.md).
+Take two histories. In one, a trusted program's call halts its process, or makes the system kill it for its memory. In the other the call is sound, and someone kills the process at the same two moments. Every disk and packet is the same.
+So any retry that ends the second history by itself also ends nodes again in the first, with no operator there. One retry after a quiet spell was weighed, and not built: it would cost a real culprit two more nodes, and four kills would still park a sound call.
 
 **Test.** `CulpritsTest`, `SlateFileTest`. `FatalTurnsIT` shows that a turn that does end nodes is still parked.

@@ -32,7 +32,7 @@ record QuotaCheck(
         for (int i = 0; i < acts.size(); i++) {
             mostBytes += Growth.mostOf(acts.get(i));
         }
-        Outcome.Failure refusal = mostBytes == 0 ? null : refusal(vat, mostBytes, false);
+        Outcome.Failure refusal = mostBytes == 0 ? null : refusal(vat, mostBytes);
         if (refusal == null) {
             return null;
         }
@@ -70,12 +70,17 @@ record QuotaCheck(
     }
 
     /**
-     * Whether a vat can keep a failed call for a retry, in case its caller never looks. Such calls may take it past its quota by half,
-     * and half of its free steps may be small ones.
+     * Whether a vat can keep a failed call for a retry, in case its caller never looks. Such calls have a reserve of half its quota.
+     * They are counted among its steps, so one that is far past its quota keeps as many as would fit if all its steps were like this call.
      */
     boolean canKeep(Vat vat, long messageBytes) {
-        boolean isFree = messageBytes <= Growth.SMALL_BYTES && sizes.continuations(vat.id) < FREE_STEPS / 2;
-        return isFree || refusal(vat, Growth.ITEM_BYTES + messageBytes, true) == null;
+        long bytes = Growth.ITEM_BYTES + messageBytes;
+        long steps = sizes.continuations(vat.id);
+        if ((messageBytes <= Growth.SMALL_BYTES && steps < FREE_STEPS / 2) || refusal(vat, bytes) == null) {
+            return true;
+        }
+        long quotaBytes = surroundings.quotaBytes(vat.name, kernel);
+        return Math.min(weight(vat) + bytes - quotaBytes, (steps + 1) * bytes) <= quotaBytes / 2;
     }
 
     private boolean isFree(Vat vat, Growth growth) {
@@ -84,7 +89,7 @@ record QuotaCheck(
         return growth.stateBytes <= 0 && (areStepsFree || growth.stateBytes + growth.stepBytes <= 0);
     }
 
-    private Outcome.@Nullable Failure refusal(Vat vat, long addedBytes, boolean mayUseReserve) {
+    private Outcome.@Nullable Failure refusal(Vat vat, long addedBytes) {
         long savedBytes = weight(vat);
         long mostBytes = savedBytes + addedBytes;
         // An estimate need not show what is added.
@@ -107,8 +112,7 @@ record QuotaCheck(
         }
         savedBytes = weight(vat);
         vat.clearedBytes = Math.min(quotaBytes, savedBytes + Surroundings.LEAST_QUOTA_BYTES);
-        long reserveBytes = mayUseReserve ? quotaBytes / 2 : 0;
-        return savedBytes + addedBytes - reserveBytes > quotaBytes
+        return savedBytes + addedBytes > quotaBytes
                 ? Errors.overQuota(vat.name, savedBytes, quotaBytes)
                 : null;
     }

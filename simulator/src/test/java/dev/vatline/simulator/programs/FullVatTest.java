@@ -53,6 +53,8 @@ class FullVatTest {
 
         void forgetHead();
 
+        Promise<Void> clearFrom(int number);
+
         void reject(byte[] page);
 
         Promise<Void> decline(byte[] page);
@@ -64,9 +66,13 @@ class FullVatTest {
         Promise<Void> answer(int number);
     }
 
+    interface Chores {
+        Promise<Void> clearFrom(int number);
+    }
+
     record Link(byte[] page, Promise<Link> next) {}
 
-    static final class Archivist extends Durable<Void> implements Archive {
+    static final class Archivist extends Durable<Chores> implements Archive, Chores {
         private final Table<Integer, byte[]> filed = table();
         private final Table<Integer, Promise<byte[]>> ordered = table();
         private final Table<String, Boolean> words = table();
@@ -112,6 +118,12 @@ class FullVatTest {
         public Promise<List<Promise<Void>>> flood(Archive other) {
             return Promise.of(
                     IntStream.range(0, LINES).mapToObj(_ -> other.appendLine()).toList());
+        }
+
+        @Override
+        public Promise<Void> clearFrom(int number) {
+            filed.remove(number);
+            return number == 0 ? Promise.done() : later().clearFrom(number - 1);
         }
 
         @Override
@@ -232,6 +244,34 @@ class FullVatTest {
         List<Unobserved> failures = world.kernel(0).failures();
         assertThat(failures.stream().mapToLong(Unobserved::times).sum()).isEqualTo(unseen.size());
         assertThat(failures).filteredOn(it -> it.object() != Names.NONE).hasSize(2);
+    }
+
+    @Test
+    void soDoesOneWhoseQuotaIsSetFarBelowItsSize() {
+        IntStream.range(0, 20).forEach(number -> client.await(archive.file(number, page(number))));
+        limit("archive", QUOTA_BYTES);
+        world.losePower();
+        world.heal();
+
+        Promise<Void> unseen = archive.decline(page(0));
+        world.settle();
+        client.release(unseen);
+        client.close();
+        world.settle();
+
+        assertThat(world.kernel(0).failures()).hasSize(1).noneMatch(it -> it.object() == Names.NONE);
+    }
+
+    @Test
+    void itCanBeEmptiedInStepsThoughItKeepsVeryManyFailedCalls() {
+        limit("archive", QUOTA_BYTES);
+        IntStream.range(0, 5).forEach(number -> client.await(archive.file(number, page(number))));
+        IntStream.range(0, 2000).forEach(_ -> archive.reject(new byte[200]));
+        world.settle();
+
+        client.await(archive.clearFrom(4));
+
+        assertThat(world.kernel(0).parkedTurns()).isEmpty();
     }
 
     @Test
