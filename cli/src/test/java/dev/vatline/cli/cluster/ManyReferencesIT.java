@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -146,15 +147,23 @@ class ManyReferencesIT {
             try {
                 LocalNode node = cluster.nodes().getFirst();
                 List<Hoard> hoards = filled(client, ROWS);
-                for (int round = 0, wholeRounds = 0; wholeRounds < ROUNDS; round++) {
+                for (int round = 0; round < ROUNDS; round++) {
                     int number = round;
-                    List<Promise<Void>> sent = IntStream.range(0, KERNELS)
-                            .mapToObj(kernel -> hoards.get(kernel).sendAll(hoards.get((kernel + 1) % KERNELS), number))
-                            .toList();
+                    IntFunction<Promise<Void>> turn =
+                            kernel -> hoards.get(kernel).sendAll(hoards.get((kernel + 1) % KERNELS), number);
+                    List<Promise<Void>> sent =
+                            IntStream.range(0, KERNELS).mapToObj(turn).toList();
                     assertOutlives(node, sent);
-                    // A crowded machine can take a turn past its limit on time. Its round is then run again.
-                    sent.stream().filter(turn -> !ranOutOfTime(turn)).forEach(client::await);
-                    wholeRounds += sent.stream().allMatch(Promise::succeeded) ? 1 : 0;
+                    // A crowded machine can take a turn past its limit on time. That one is sent again.
+                    while (sent.stream().anyMatch(ManyReferencesIT::ranOutOfTime)) {
+                        List<Promise<Void>> last = sent;
+                        sent = IntStream.range(0, KERNELS)
+                                .mapToObj(kernel ->
+                                        ranOutOfTime(last.get(kernel)) ? turn.apply(kernel) : last.get(kernel))
+                                .toList();
+                        assertOutlives(node, sent);
+                    }
+                    sent.forEach(client::await);
                 }
             } finally {
                 client.abort();

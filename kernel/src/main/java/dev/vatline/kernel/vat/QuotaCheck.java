@@ -112,9 +112,7 @@ record QuotaCheck(
         }
         savedBytes = weight(vat);
         vat.clearedBytes = Math.min(quotaBytes, savedBytes + Surroundings.LEAST_QUOTA_BYTES);
-        return savedBytes + addedBytes > quotaBytes
-                ? Errors.overQuota(vat.name, savedBytes, quotaBytes)
-                : null;
+        return savedBytes + addedBytes > quotaBytes ? Errors.overQuota(vat.name, savedBytes, quotaBytes) : null;
     }
 
     /** All that counts toward a vat's quota. */
