@@ -76,6 +76,9 @@ public sealed interface Event {
      */
     record MayBeCut(String cause) implements Event {}
 
+    /** The cluster was restored. A call behind a promise that fails with this cause may have run in the old one. */
+    record Restored(String cause) implements Event {}
+
     /** Some connection of this vat was cut, at some time. */
     record Cut(String vat) implements Event {}
 

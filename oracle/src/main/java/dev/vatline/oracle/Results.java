@@ -62,7 +62,10 @@ final class Results {
                     ? EnumSet.allOf(Certainty.class)
                     : EnumSet.of(Certainty.THREW);
         }
-        return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
+        boolean isInDoubt = object == null
+                && at.event().result() instanceof Result.Failure failure
+                && facts.causesInDoubt.contains(failure.cause());
+        return ended || isInDoubt ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
     }
 
     /** The program's error that broke a promise, or the calls that it waited behind. Null if the system broke it. */

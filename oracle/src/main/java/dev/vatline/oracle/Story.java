@@ -86,6 +86,7 @@ public final class Story {
             case Event.MayBeBroken(Ref promise) -> "may have broken " + promise;
             case Event.Escaped(String vat, long millis) -> "has moved " + vat + " out of the lost kernels by " + millis;
             case Event.Cut(String vat) -> "cuts a connection of " + vat;
+            case Event.Restored _ -> "restores a backup";
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.ParkedAlone(String id) -> "has " + id + " parked alone";
             case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;

@@ -6,6 +6,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.TimeWitness;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest.Decide;
@@ -41,6 +42,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
@@ -248,7 +250,11 @@ public final class RandomRun {
                         Plan plan = setting.plan(this::mayStall)
                                 .startingAt(world.now())
                                 .restoring(backup);
-                        List<Violation> violations = recorder.aside(() -> judge(start(plan), List.of()));
+                        var restore = new Step(
+                                "operator",
+                                0,
+                                new Event.Restored(Errors.resolverDropped().message()));
+                        List<Violation> violations = recorder.aside(() -> judge(start(plan), List.of(), restore));
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;
                     })
@@ -256,7 +262,7 @@ public final class RandomRun {
         }
     }
 
-    private List<Violation> judge(World world, List<Outsider> clients) {
+    private List<Violation> judge(World world, List<Outsider> clients, Step... premises) {
         comeToRest(world, clients);
         history = recorder.history(
                 world.kernelIds().stream().map(world::rows).toList(),
@@ -264,6 +270,7 @@ public final class RandomRun {
                         .filter(ClusterMap.Seat::isGone)
                         .map(ClusterMap.Seat::kernel)
                         .toList());
+        history = Stream.concat(Stream.of(premises), history.stream()).toList();
         List<Violation> violations = Oracle.check(history);
         if (violations.isEmpty() && setting.isTimed()) {
             violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis())
