@@ -198,7 +198,11 @@ public final class RecordShape implements Shape {
                     + ", or of another class, and nothing says which: read it as its own class, and pass a "
                     + describe());
         }
-        return readFields(in, true);
+        // With its type, it would have been read so whichever class wrote it.
+        boolean predatesAComponent = writer == Writers.UNNAMED
+                && form == record.form()
+                && in.earlierForms(type).stream().anyMatch(earlier -> earlier.form() == form && earlier.fits(keys));
+        return readFields(in, !predatesAComponent);
     }
 
     /** Whether these can be its keys in some form. It is what a migration of the successor takes. */

@@ -24,7 +24,7 @@ class UntypedRecordsTest {
     private static final String SOURCE = """
             interface I extends Remote {
               Promise<String> show(List<Money> all); void keep(Object item); Promise<Object> kept(); Promise<Object> copy();
-              void set(long amount); void setEach(long amount);
+              void keepResult(Promise<Object> result); void set(long amount); void setEach(long amount);
               Promise<Money> pass(Promise<Money> quote); Promise<List<Promise<Money>>> wrap(Promise<Money> quote);
             }
             class A extends Durable<Void> implements I {
@@ -32,6 +32,7 @@ class UntypedRecordsTest {
               public Promise<String> show(List<Money> all) { return Promise.of("" + all); }
               public void set(long amount) { ((Map<String, Object>) item).put("amount", amount); }
               public void setEach(long amount) { for (var each : ((Map<String, Object>) item).entrySet()) each.setValue(amount); }
+              public void keepResult(Promise<Object> result) { item = result.get(); }
               public void keep(Object given) { item = given; }
               public Promise<Object> kept() {
                 if (item != null) rows.put(1L, item);
@@ -172,6 +173,14 @@ class UntypedRecordsTest {
         assertThat(show(kept.get(0), kept.get(3))).isEqualTo("[Money[amount=5, fee=0], Money[amount=8, fee=0]]");
         assertThatThrownBy(() -> show(kept.get(1))).hasMessageContaining("lacks the component \"fee\"");
         assertThatThrownBy(() -> show(kept.get(2))).hasMessageContaining("lacks the component \"fee\"");
+    }
+
+    @Test
+    void soMayOneThatCameAsAResultBeforeThatWasAdded() {
+        bench.ask(object, "keepResult", oldQuote());
+        switchAt(100, WITH_FEE);
+
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=5, fee=0]]");
     }
 
     @Test
