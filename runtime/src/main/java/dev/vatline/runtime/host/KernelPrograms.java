@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import java.util.Set;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
     /** A program as this kernel has it. */
-    private record Installed(Installation installation, LoadedProgram current, RemovedComponents removed) {}
+    private record Installed(Installation installation, LoadedProgram current, RemovedComponents removed, Set<String> known) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -270,7 +271,8 @@ public final class KernelPrograms implements Programs, Surroundings {
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
                         .doubting(installation.doubtful())
-                        .without(program.removed()),
+                        .knowing(jar.equals(program.current()) ? program.known() : Set.of())
+.without(program.removed()),
                 jar.codeOf(programOf(delivery)));
     }
 
@@ -279,19 +281,24 @@ public final class KernelPrograms implements Programs, Surroundings {
         if (program == null) {
             Installation installation = installation(delivery);
             LoadedProgram current = load(installation, installation.current(), delivery);
-            program = new Installed(installation, current, removedComponents(installation, current, delivery));
+            program = withHistory(installation, current, delivery);
             installed.put(programOf(delivery), program);
         }
         return program;
     }
 
     /** By the history that comes before each change, which release 0.4.0 sent too. */
-    private RemovedComponents removedComponents(Installation installation, LoadedProgram current, Delivery delivery) {
-        return installation.doubtful().isPresent()
-                        && findHostRow("histories", programOf(delivery), delivery) instanceof Schema history
-                        && history.hasRemovedComponents()
-                ? new Removals(history).seenBy(installation.current(), jar(installation.current(), delivery), current)
+    private Installed withHistory(Installation installation, LoadedProgram current, Delivery delivery) {
+        if (installation.doubtful().isEmpty()
+                || !(findHostRow("histories", programOf(delivery), delivery) instanceof Schema history)) {
+            return new Installed(installation, current, RemovedComponents.NONE, Set.of());
+        }
+        Removals removals = new Removals(history);
+        byte[] jar = jar(installation.current(), delivery);
+        RemovedComponents removed = history.hasRemovedComponents()
+                ? removals.seenBy(installation.current(), jar, current)
                 : RemovedComponents.NONE;
+        return new Installed(installation, current, removed, removals.knownTo(jar, current));
     }
 
     /** A jar that an earlier release deployed runs only if this one would deploy it. */

@@ -73,8 +73,7 @@ public record Removals(Schema history) {
 
     /** As one version sees them. */
     public RemovedComponents seenBy(String digest, byte[] jar, LoadedProgram program) {
-        SchemaBuilder running = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
-        program.durableTypes().forEach(running::addClass);
+        SchemaBuilder running = partsOf(jar, program);
         int version = numberOf(VERSION + digest);
         Set<String> names = new HashSet<>();
         Map<String, Set<String>> later = new HashMap<>();
@@ -96,6 +95,28 @@ public record Removals(Schema history) {
             }
         });
         return new RemovedComponents(names, later);
+    }
+
+    /** The names of components and fields that this version has wherever any version has. */
+    public Set<String> knownTo(byte[] jar, LoadedProgram program) {
+        Map<String, Part> running = partsOf(jar, program).parts();
+        Set<String> names = new HashSet<>(history.hasLostVersions() ? Set.of() : history.componentNames());
+        history.parts().forEach((path, part) -> {
+            Part own = running.get(path);
+            if (own == null) {
+                names.remove(path.substring(Math.min(path.length(), part.parent().length() + 1)));
+            } else if (!own.sameAs().equals(part.sameAs())) {
+                // Another version has there a record whose parts are listed elsewhere.
+                names.clear();
+            }
+        });
+        return names;
+    }
+
+    private static SchemaBuilder partsOf(byte[] jar, LoadedProgram program) {
+        SchemaBuilder parts = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
+        program.durableTypes().forEach(parts::addClass);
+        return parts;
     }
 
     private static boolean lacks(Schema version, String path) {

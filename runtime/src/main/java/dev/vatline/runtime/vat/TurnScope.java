@@ -61,6 +61,7 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
+    private Set<String> known = Set.of();
     private Function<Class<?>, List<EarlierForm>> earlierForms = _ -> List.of();
     private @Nullable UnsealedTimers timers;
     private @Nullable AdoptedClasses adopter;
@@ -84,6 +85,12 @@ public final class TurnScope implements Scope {
         if (components.isPresent()) {
             kept.trace();
         }
+        return this;
+    }
+
+    /** Says which of those names this version has wherever another has. */
+    public TurnScope knowing(Set<String> names) {
+        known = names;
         return this;
     }
 
@@ -212,7 +219,7 @@ public final class TurnScope implements Scope {
     @Override
     public void foundInResult(Object record, List<Unknown> components) {
         for (Unknown component : kept.stillWanted(record.getClass(), components)) {
-            if (doubtful.isPresent() && doubtful.get().contains(component.name())) {
+            if (doubtful.isPresent() && doubtful.get().contains(component.name()) && !known.contains(component.name())) {
                 throw new ValueException(
                         ValueException.Kind.WOULD_LOSE_DATA,
                         "a result has a " + record.getClass().getSimpleName() + " with "

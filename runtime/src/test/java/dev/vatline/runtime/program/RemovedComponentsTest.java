@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.values.Outcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -131,6 +132,20 @@ class RemovedComponentsTest {
         assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWiderResultIsParkedOnlyIfAnotherVersionAddedThatComponent(boolean didOne) {
+        upgrade(CARD, FEE);
+        upgrade(CARD + (didOne ? FEE : ""), FEE + ", long tax");
+        rollBackTo(2);
+
+        Turn turn = kernel.call(vat, "go", "result");
+        kernel.settle(Bench.acts(turn, Act.Send.class).getFirst().result(), Outcomes.of(new Charged("bo", 25), kernel.scope()));
+        Bench.acts(turn, Act.Await.class).forEach(kernel::resume);
+
+        assertThat(kernel.ask(vat, "taken")).isEqualTo(didOne ? null : "bo");
+    }
+
     @Test
     void evenIfItHasTheRemovedOnesName() {
         byte[] second = upgrade("", "");
@@ -253,7 +268,7 @@ class RemovedComponentsTest {
     private byte[] upgrade(String ofPay, String ofRefund) {
         return upgradeTo(PROGRAM.replace("OF_PAY", ofPay)
                 .replace("OF_REFUND", ofRefund)
-                .replace("NULLS", ofPay.isEmpty() ? "" : ", Optional.empty()"));
+                .replace("NULLS", ofPay.replaceAll(", [^,]*", ", Optional.empty()")));
     }
 
     private byte[] upgradeTo(String source) {
