@@ -1,6 +1,5 @@
 package dev.vatline.runtime.host;
 
-import java.util.Set;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
@@ -36,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
     /** A program as this kernel has it. */
-    private record Installed(Installation installation, LoadedProgram current, RemovedComponents removed, Set<String> known) {}
+    private record Installed(
+            Installation installation, LoadedProgram current, RemovedComponents removed, Set<String> known) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -272,7 +273,7 @@ public final class KernelPrograms implements Programs, Surroundings {
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
                         .doubting(installation.doubtful())
                         .knowing(jar.equals(program.current()) ? program.known() : Set.of())
-.without(program.removed()),
+                        .without(program.removed()),
                 jar.codeOf(programOf(delivery)));
     }
 

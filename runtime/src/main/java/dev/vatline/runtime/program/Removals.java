@@ -104,7 +104,8 @@ public record Removals(Schema history) {
         history.parts().forEach((path, part) -> {
             Part own = running.get(path);
             if (own == null) {
-                names.remove(path.substring(Math.min(path.length(), part.parent().length() + 1)));
+                names.remove(
+                        path.substring(Math.min(path.length(), part.parent().length() + 1)));
             } else if (!own.sameAs().equals(part.sameAs())) {
                 // Another version has there a record whose parts are listed elsewhere.
                 names.clear();

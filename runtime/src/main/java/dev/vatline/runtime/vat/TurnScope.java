@@ -219,7 +219,9 @@ public final class TurnScope implements Scope {
     @Override
     public void foundInResult(Object record, List<Unknown> components) {
         for (Unknown component : kept.stillWanted(record.getClass(), components)) {
-            if (doubtful.isPresent() && doubtful.get().contains(component.name()) && !known.contains(component.name())) {
+            if (doubtful.isPresent()
+                    && doubtful.get().contains(component.name())
+                    && !known.contains(component.name())) {
                 throw new ValueException(
                         ValueException.Kind.WOULD_LOSE_DATA,
                         "a result has a " + record.getClass().getSimpleName() + " with "

@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.values.Outcomes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
@@ -10,6 +9,7 @@ import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.values.Outcomes;
 import dev.vatline.wire.Act;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -139,11 +139,23 @@ class RemovedComponentsTest {
         upgrade(CARD + (didOne ? FEE : ""), FEE + ", long tax");
         rollBackTo(2);
 
-        Turn turn = kernel.call(vat, "go", "result");
-        kernel.settle(Bench.acts(turn, Act.Send.class).getFirst().result(), Outcomes.of(new Charged("bo", 25), kernel.scope()));
-        Bench.acts(turn, Act.Await.class).forEach(kernel::resume);
+        assertThat(takenFrom(new Charged("bo", 25))).isEqualTo(didOne ? null : "bo");
+    }
 
-        assertThat(kernel.ask(vat, "taken")).isEqualTo(didOne ? null : "bo");
+    @Test
+    @ExpectedToFail(value = "A result does not say which program wrote it", withExceptions = AssertionError.class)
+    void norIsItIfThatWasAddedToAnotherRecord() {
+        upgrade(CARD, FEE);
+        rollBackTo(1);
+
+        assertThat(takenFrom(new Charged("bo", 25))).isEqualTo("bo");
+    }
+
+    private Object takenFrom(Object result) {
+        Turn turn = kernel.call(vat, "go", "result");
+        kernel.settle(Bench.acts(turn, Act.Send.class).getFirst().result(), Outcomes.of(result, kernel.scope()));
+        Bench.acts(turn, Act.Await.class).forEach(kernel::resume);
+        return kernel.ask(vat, "taken");
     }
 
     @Test
