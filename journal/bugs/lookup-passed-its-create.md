@@ -22,4 +22,4 @@ Found by: a model that read the code.
 - Ordering remote requests by their arrival can deadlock: a vat that has moved home has a local request that waits for its own earlier, remote one.
 - A list that followed all changes would wait for the whole of any bulk creation, and so would its caller's later requests.
 
-**Test.** `BusyDirectoryTest`. Its `aVatInAnotherKernel*` and `herListHasItToo` are expected to fail.
+**Test.** `BusyDirectoryTest`. Its `aVatInAnotherKernel*`, `herListHasItToo` and `herLookupOfAnOldVat*` are expected to fail.

@@ -30,6 +30,7 @@ class BusyDirectoryTest {
     enum Request {
         CREATE,
         CREATE_BESIDE,
+        GET_OLD,
         LOOK_UP,
         END
     }
@@ -95,6 +96,7 @@ class BusyDirectoryTest {
                 case CREATE -> directory().create("new", User.class, person).nothing();
                 case CREATE_BESIDE ->
                     directory().create("next", User.class, person.beside("new")).nothing();
+                case GET_OLD -> directory().getOrCreate("known 0", User.class, person).nothing();
                 case LOOK_UP -> call("new");
                 case END -> directory().end("new");
             };
@@ -188,6 +190,14 @@ class BusyDirectoryTest {
         var _ = client.await(flooder.relay(1000, Request.CREATE, flooder, Request.LOOK_UP));
 
         assertThat(client.await(ann.listed("new"))).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gate cannot know that a request will change nothing", withExceptions = AssertionError.class)
+    void herLookupOfAnOldVatDoesNotWaitForAFloodThatWouldCreateItIfItWereMissing() {
+        Promise<Void> flood = client.await(flooder.relay(REQUESTS, Request.GET_OLD, flooder, Request.GET_OLD)).getLast();
+
+        assertThat(longestLookupUntil(flood)).isLessThan(Duration.ofMillis(1_500));
     }
 
     private Duration longestLookupUntil(Promise<Void> flood) {
