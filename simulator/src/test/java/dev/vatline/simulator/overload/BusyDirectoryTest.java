@@ -96,7 +96,8 @@ class BusyDirectoryTest {
                 case CREATE -> directory().create("new", User.class, person).nothing();
                 case CREATE_BESIDE ->
                     directory().create("next", User.class, person.beside("new")).nothing();
-                case GET_OLD -> directory().getOrCreate("known 0", User.class, person).nothing();
+                case GET_OLD ->
+                    directory().getOrCreate("known 0", User.class, person).nothing();
                 case LOOK_UP -> call("new");
                 case END -> directory().end("new");
             };
@@ -193,9 +194,12 @@ class BusyDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the gate cannot know that a request will change nothing", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the gate cannot know that a request will change nothing",
+            withExceptions = AssertionError.class)
     void herLookupOfAnOldVatDoesNotWaitForAFloodThatWouldCreateItIfItWereMissing() {
-        Promise<Void> flood = client.await(flooder.relay(REQUESTS, Request.GET_OLD, flooder, Request.GET_OLD)).getLast();
+        Promise<Void> flood = client.await(flooder.relay(REQUESTS, Request.GET_OLD, flooder, Request.GET_OLD))
+                .getLast();
 
         assertThat(longestLookupUntil(flood)).isLessThan(Duration.ofMillis(1_500));
     }
