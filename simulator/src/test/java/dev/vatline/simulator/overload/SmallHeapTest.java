@@ -3,6 +3,7 @@ package dev.vatline.simulator.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
@@ -43,7 +44,17 @@ class SmallHeapTest {
     }
 
     @Test
-    void aLinkThatIsCutOffDoesNotKeepAnotherFromItsTurn() {
+void aStagesAnswerThatOnlyTheKernelRefusesFailsItsPromiseAsTooLarge() {
+ Waterworks works = new Waterworks(CAPS);
+ Promise<byte[]> fitting = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE]));
+ Promise<byte[]> refused = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE + 2_000]));
+
+ assertThat(works.client.await(fitting)).hasSize(LARGE);
+ assertThatThrownBy(() -> works.client.await(refused)).hasMessageContainingAll("TooLarge", "threw");
+ works.world.await(works.client.saved());
+}
+
+@Test void aLinkThatIsCutOffDoesNotKeepAnotherFromItsTurn() {
         Waterworks works = new Waterworks(CAPS);
         Flooder toWest = works.pumpOn(0);
         Flooder toSouth = works.pumpOn(0);
