@@ -199,12 +199,12 @@ public record Charter(
     }
 
     /**
-     * The kernels to retire when a node leaves its region: at most one node's share, and first those that it leads.
+     * The kernels to retire when a node leaves its region, or has left: at most one node's share, and first those that it leads.
      *
      * @param bound those that cannot be retired
      */
     public List<Integer> kernelsTooManyWithout(String name, Set<Integer> bound) {
-        ClusterMap.Member leaving = map.named(name);
+        ClusterMap.Member leaving = map.nodes().stream().filter(node -> node.name().equals(name)).findFirst().orElse(null);
         if (leaving == null) {
             return List.of();
         }
