@@ -1,5 +1,7 @@
 package dev.vatline.cluster;
 
+import java.util.function.BooleanSupplier;
+import dev.vatline.node.ServicePosts;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.node.NodeMain;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNode {
     private static final Duration START_PATIENCE = Duration.ofSeconds(90);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
-    private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration POSTS_PATIENCE = Duration.ofDays(365);
+ private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
 
     private final ClusterFiles files;
     private final Party party;
@@ -184,15 +187,27 @@ public final class LocalNode {
     }
 
     /** Lets the node hand over and close its files, and kills it if that takes ten seconds. */
-    public synchronized void stop() {
-        releaseBrake();
+    public void stop() { stop(() -> false); }
+
+/** As {@link #stop()}, but if the node says that it waits for its posts, this runs {@code notice} and waits too. */
+public void stopAfterPosts(Runnable notice) {
+ long earlierBytes = logFile().toFile().length();
+ stop(() -> {
+   boolean hasPosts = linesFrom(earlierBytes).stream().anyMatch(line -> line.contains(ServicePosts.WAITING));
+   if (hasPosts) { notice.run(); }
+   return hasPosts;
+ });
+}
+
+private synchronized void stop(BooleanSupplier mayTakeLonger) { releaseBrake();
         if (isPaused()) {
             resume();
         }
         process().ifPresent(found -> {
             List<ProcessHandle> trials = found.children().toList();
             found.destroy();
-            Tools.await(STOP_PATIENCE, () -> ProcessFacts.hasEnded(found));
+            if (!Tools.await(STOP_PATIENCE, () -> ProcessFacts.hasEnded(found)) && mayTakeLonger.getAsBoolean()) {
+ Tools.await(POSTS_PATIENCE, () -> ProcessFacts.hasEnded(found)); }
             awaitEnd(trials);
         });
         kill();
@@ -254,9 +269,11 @@ public final class LocalNode {
         return lastLines().stream().reduce("it printed nothing", (_, later) -> later);
     }
 
-    private List<String> lastLines() {
+    private List<String> lastLines() { return linesFrom(Math.max(0, logFile().toFile().length() - (64 << 10))); }
+
+ private List<String> linesFrom(long offset) {
         try (var log = Files.newInputStream(logFile())) {
-            log.skipNBytes(Math.max(0, Files.size(logFile()) - (64 << 10)));
+            log.skipNBytes(offset);
             return new String(log.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("\t"))

@@ -54,7 +54,9 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
             LongSupplier clusterMillis,
             Consumer<Boolean> hasWorkers) {}
 
-    private static final Logger LOG = LoggerFactory.getLogger(ServicePosts.class);
+    public static final String WAITING = "Waiting for the posts under way, each for up to its service's attempt timeout";
+
+private static final Logger LOG = LoggerFactory.getLogger(ServicePosts.class);
     private static final long FINISH_SECONDS = 5;
 
     private @Nullable Supplier<Site> site;
@@ -101,7 +103,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
                 .join();
         handOver.run();
         if (!finished.isDone()) {
-            LOG.info("Waiting for the posts under way, each for up to its service's attempt timeout");
+            LOG.info(WAITING);
             finished.join();
         }
     }

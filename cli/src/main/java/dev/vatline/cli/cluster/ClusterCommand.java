@@ -95,8 +95,11 @@ public final class ClusterCommand {
     @Command(name = "stop", description = "Let nodes hand over their kernels, and end.")
     void stop(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
             throws IOException {
-        each(names, LocalNode::stop, "stopped");
-    }
+        each(names, ClusterCommand::stopCleanly, "stopped"); }
+
+private static void stopCleanly(LocalNode node) {
+ node.stopAfterPosts(() -> System.err.println(node.name() + " waits for its posts. To drop them, interrupt this and run `vatline cluster kill " + node.name() + "`."));
+}
 
     @Command(
             name = "restart",
@@ -117,7 +120,7 @@ public final class ClusterCommand {
                 started.forEach(earlier -> cluster.awaitRejoined(earlier, Duration.ofMinutes(1)));
                 started.clear();
                 started.add(node);
-                node.stop();
+                stopCleanly(node);
                 node.start();
                 awaitStart(node);
             }
