@@ -33,7 +33,8 @@ An entry used to be lost with its group, though its change lived on: a deploymen
 
 These were compared on paper. The keepers save how far they have each host's entries, so a new leader repeats one batch. An entry that is copied as `started` is copied again when it ends.
 Copies are in rows of their own, so an earlier release's command lists none twice. All kernels' copies share one bound at the keepers.
-The keepers' entries go to one kernel, if possible one with most of its replicas off their nodes. Readers merge those in, and nothing is written back.
+All that the keepers have goes to one kernel, if possible one with most of its replicas off their nodes. At first only their own entries did, and a kernel on their disks had no second place.
+Choosing a target for each kernel would need a mark for each pair, and a new choice at every move. Once the map has skipped versions, kernels give those copies back, and the keepers save the ones that they lack.
 
 A backup's manifest has the keepers' entries, and their copies of abandoned kernels'. A manifest of version 4 has none, since the last release must restore it to the same rows.
 

@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
@@ -17,12 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Turns drafts into numbered requests, and their aliases into the kernel's names. The loop owns it. */
 final class Binder {
-/** Far below the largest value of a kernel on a small heap. */
+    /** Far below the largest value of a kernel on a small heap. */
     private static final int LARGE_ANSWER_BYTES = 16 << 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Binder.class);
@@ -141,7 +141,7 @@ final class Binder {
     /** A stage cannot decide again, so its promise gets the failure. */
     private boolean refuseTooLarge(Draft draft, Outcome.Failure failure) {
         Draft.Resolve resolve = answerOfStage(draft);
- if (resolve != null) {
+        if (resolve != null) {
             Draft rejection =
                     new Draft(new Caller()).add(new Draft.Resolve(resolve.resolver(), failure.asRan(), List.of()));
             boolean bound = bind(rejection);
@@ -156,10 +156,15 @@ final class Binder {
     }
 
     private static Draft.@Nullable Resolve answerOfStage(Draft draft) {
- return draft.steps.size() == 1 && draft.steps.getFirst() instanceof Draft.Resolve resolve && resolve.resolver().isOfStage && resolve.outcome() instanceof Outcome.Data ? resolve : null;
-}
+        return draft.steps.size() == 1
+                        && draft.steps.getFirst() instanceof Draft.Resolve resolve
+                        && resolve.resolver().isOfStage
+                        && resolve.outcome() instanceof Outcome.Data
+                ? resolve
+                : null;
+    }
 
-/** Only the kernel can say that no earlier attempt with a key has run. */
+    /** Only the kernel can say that no earlier attempt with a key has run. */
     private void refuseUnsent(Draft draft, Outcome.Failure failure) {
         refuse(draft, draft.once == null ? failure : failure.asUnknown());
         intake.finished(draft.sizeBytes());
@@ -263,9 +268,10 @@ final class Binder {
             once.result().isKeyed = true;
         }
         if (draft.keyUse == KeyUse.NONE) {
-            finishKeyLaterIfEarly(draft); }
- Draft.Resolve largeAnswer = bytes > LARGE_ANSWER_BYTES ? answerOfStage(draft) : null;
- outbox.add(
+            finishKeyLaterIfEarly(draft);
+        }
+        Draft.Resolve largeAnswer = bytes > LARGE_ANSWER_BYTES ? answerOfStage(draft) : null;
+        outbox.add(
                 acts,
                 once == null
                         ? null
@@ -278,9 +284,12 @@ final class Binder {
                 new UnsavedRequests.Fate() {
                     @Override
                     public void refused(Outcome.Failure failure) {
- if (largeAnswer != null && failure.type().equals(ClientFailures.ANSWER_TOO_LARGE.type())) {
-   LOG.warn("A stage's answer was refused: {}", failure.message());
- } else { refuse(draft, failure); } }
+                        if (largeAnswer != null && failure.type().equals(ClientFailures.ANSWER_TOO_LARGE.type())) {
+                            LOG.warn("A stage's answer was refused: {}", failure.message());
+                        } else {
+                            refuse(draft, failure);
+                        }
+                    }
 
                     @Override
                     public void dropped(Outcome.Failure failure) {
@@ -289,13 +298,20 @@ final class Binder {
 
                     @Override
                     public void finished() {
-                        intake.finished(bytes); } });
-if (largeAnswer != null) {
- // The resolver is released before a refusal could be heard. This counts only if the answer is refused.
- var fallback = new Act.Resolve(largeAnswer.resolver().claim.kernelName, ClientFailures.ANSWER_TOO_LARGE);
- outbox.add(List.of(fallback), null, null, SMALL_ACT_BYTES + ClientFailures.ANSWER_TOO_LARGE.sizeBytes(), _ -> {});
-}
-return true;
+                        intake.finished(bytes);
+                    }
+                });
+        if (largeAnswer != null) {
+            // The resolver is released before a refusal could be heard. This counts only if the answer is refused.
+            var fallback = new Act.Resolve(largeAnswer.resolver().claim.kernelName, ClientFailures.ANSWER_TOO_LARGE);
+            outbox.add(
+                    List.of(fallback),
+                    null,
+                    null,
+                    SMALL_ACT_BYTES + ClientFailures.ANSWER_TOO_LARGE.sizeBytes(),
+                    _ -> {});
+        }
+        return true;
     }
 
     /**

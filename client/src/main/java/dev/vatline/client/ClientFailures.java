@@ -29,7 +29,9 @@ final class ClientFailures {
 
     static final Outcome.Failure CLOSED = unknown("ClientClosed", "the client was closed");
 
-static final Outcome.Failure ANSWER_TOO_LARGE = notRun("TooLarge", "the stage's answer is larger than its kernel accepts").asRan();
+    static final Outcome.Failure ANSWER_TOO_LARGE = notRun(
+                    "TooLarge", "the stage's answer is larger than its kernel accepts")
+            .asRan();
 
     private ClientFailures() {}
 

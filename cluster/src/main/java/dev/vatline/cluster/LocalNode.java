@@ -1,10 +1,9 @@
 package dev.vatline.cluster;
 
-import java.util.function.BooleanSupplier;
-import dev.vatline.node.ServicePosts;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.node.NodeMain;
+import dev.vatline.node.ServicePosts;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.migration.Migrations;
 import dev.vatline.platform.Address;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ public final class LocalNode {
     private static final Duration START_PATIENCE = Duration.ofSeconds(90);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
     private static final Duration POSTS_PATIENCE = Duration.ofDays(365);
- private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
 
     private final ClusterFiles files;
     private final Party party;
@@ -187,19 +187,24 @@ public final class LocalNode {
     }
 
     /** Lets the node hand over and close its files, and kills it if that takes ten seconds. */
-    public void stop() { stop(() -> false); }
+    public void stop() {
+        stop(() -> false);
+    }
 
-/** As {@link #stop()}, but if the node says that it waits for its posts, this runs {@code notice} and waits too. */
-public void stopAfterPosts(Runnable notice) {
- long earlierBytes = logFile().toFile().length();
- stop(() -> {
-   boolean hasPosts = linesFrom(earlierBytes).stream().anyMatch(line -> line.contains(ServicePosts.WAITING));
-   if (hasPosts) { notice.run(); }
-   return hasPosts;
- });
-}
+    /** As {@link #stop()}, but if the node says that it waits for its posts, this runs {@code notice} and waits too. */
+    public void stopAfterPosts(Runnable notice) {
+        long earlierBytes = logFile().toFile().length();
+        stop(() -> {
+            boolean hasPosts = linesFrom(earlierBytes).stream().anyMatch(line -> line.contains(ServicePosts.WAITING));
+            if (hasPosts) {
+                notice.run();
+            }
+            return hasPosts;
+        });
+    }
 
-private synchronized void stop(BooleanSupplier mayTakeLonger) { releaseBrake();
+    private synchronized void stop(BooleanSupplier mayTakeLonger) {
+        releaseBrake();
         if (isPaused()) {
             resume();
         }
@@ -207,7 +212,8 @@ private synchronized void stop(BooleanSupplier mayTakeLonger) { releaseBrake();
             List<ProcessHandle> trials = found.children().toList();
             found.destroy();
             if (!Tools.await(STOP_PATIENCE, () -> ProcessFacts.hasEnded(found)) && mayTakeLonger.getAsBoolean()) {
- Tools.await(POSTS_PATIENCE, () -> ProcessFacts.hasEnded(found)); }
+                Tools.await(POSTS_PATIENCE, () -> ProcessFacts.hasEnded(found));
+            }
             awaitEnd(trials);
         });
         kill();
@@ -269,9 +275,11 @@ private synchronized void stop(BooleanSupplier mayTakeLonger) { releaseBrake();
         return lastLines().stream().reduce("it printed nothing", (_, later) -> later);
     }
 
-    private List<String> lastLines() { return linesFrom(Math.max(0, logFile().toFile().length() - (64 << 10))); }
+    private List<String> lastLines() {
+        return linesFrom(Math.max(0, logFile().toFile().length() - (64 << 10)));
+    }
 
- private List<String> linesFrom(long offset) {
+    private List<String> linesFrom(long offset) {
         try (var log = Files.newInputStream(logFile())) {
             log.skipNBytes(offset);
             return new String(log.readAllBytes(), StandardCharsets.UTF_8)

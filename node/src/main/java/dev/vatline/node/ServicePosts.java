@@ -54,9 +54,10 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
             LongSupplier clusterMillis,
             Consumer<Boolean> hasWorkers) {}
 
-    public static final String WAITING = "Waiting for the posts under way, each for up to its service's attempt timeout";
+    public static final String WAITING =
+            "Waiting for the posts under way, each for up to its service's attempt timeout";
 
-private static final Logger LOG = LoggerFactory.getLogger(ServicePosts.class);
+    private static final Logger LOG = LoggerFactory.getLogger(ServicePosts.class);
     private static final long FINISH_SECONDS = 5;
 
     private @Nullable Supplier<Site> site;

@@ -95,11 +95,14 @@ public final class ClusterCommand {
     @Command(name = "stop", description = "Let nodes hand over their kernels, and end.")
     void stop(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
             throws IOException {
-        each(names, ClusterCommand::stopCleanly, "stopped"); }
+        each(names, ClusterCommand::stopCleanly, "stopped");
+    }
 
-private static void stopCleanly(LocalNode node) {
- node.stopAfterPosts(() -> System.err.println(node.name() + " waits for its posts. To drop them, interrupt this and run `vatline cluster kill " + node.name() + "`."));
-}
+    private static void stopCleanly(LocalNode node) {
+        node.stopAfterPosts(() -> System.err.println(
+                node.name() + " waits for its posts. To drop them, interrupt this and run `vatline cluster kill "
+                        + node.name() + "`."));
+    }
 
     @Command(
             name = "restart",

@@ -118,24 +118,25 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-void clusterStopWaitsForASlowPostToo() throws Exception {
- try (Client client = connect()) {
-  var paid = client.future(client.lookup("bank", Bank.class).pay());
-  HttpExchange post = posts.take();
-  LocalNode leader = cluster.leaderOf(0);
-  var process = leader.process().orElseThrow();
+    void clusterStopWaitsForASlowPostToo() throws Exception {
+        try (Client client = connect()) {
+            var paid = client.future(client.lookup("bank", Bank.class).pay());
+            HttpExchange post = posts.take();
+            LocalNode leader = cluster.leaderOf(0);
+            var process = leader.process().orElseThrow();
 
-  var stopped = inBackground("cluster stop " + leader.name());
-  process.onExit().completeOnTimeout(process, 20, TimeUnit.SECONDS).join();
-  assertThat(process.isAlive()).isTrue();
-  accept(post);
+            var stopped = inBackground("cluster stop " + leader.name());
+            process.onExit().completeOnTimeout(process, 20, TimeUnit.SECONDS).join();
+            assertThat(process.isAlive()).isTrue();
+            accept(post);
 
-  assertThat(paid).succeedsWithin(PATIENCE);
-  assertThat(stopped).succeedsWithin(PATIENCE);
- }
-}
+            assertThat(paid).succeedsWithin(PATIENCE);
+            assertThat(stopped).succeedsWithin(PATIENCE);
+        }
+    }
 
-@Test void aNodeThatGivesTheLeadBackStillReportsItsPosts() throws Exception {
+    @Test
+    void aNodeThatGivesTheLeadBackStillReportsItsPosts() throws Exception {
         cluster.awaitHealthy(PATIENCE);
         LocalNode home = cluster.leaderOf(0);
         home.stop();

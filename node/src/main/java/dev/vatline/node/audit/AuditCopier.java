@@ -20,8 +20,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each entry of the audit log a copy in a second group, a few seconds after it commits: a kernel's with the keepers, and
- * the keepers' in a kernel. It sends nothing while there are no new entries. It belongs to the first loop.
+ * Copies each entry of the audit log to other disks, a few seconds after it commits: a kernel's to the keepers, and all that the
+ * keepers have to a kernel on other nodes, which gives them back if the keepers lose them.
+ * It sends nothing while there are no new entries. It belongs to the first loop.
  */
 public final class AuditCopier {
     private static final long LOOK_NANOS = 5_000_000_000L;
@@ -86,11 +87,18 @@ public final class AuditCopier {
         }
         copyKeepers();
         drivers.forEach(driver -> {
-            copyHost(driver, driver.id());
+            copyTables(driver, driver.id());
             map.aliases().stream()
                     .filter(alias -> map.successorOf(alias.kernel()) == driver.id())
-                    .forEach(alias -> copyHost(driver, alias.kernel()));
+                    .forEach(alias -> copyTables(driver, alias.kernel()));
         });
+    }
+
+    private void copyTables(KernelDriver driver, int host) {
+        copyHost(driver, host);
+        if (self.charter().hasSkipped()) {
+            copyHost(driver, host + CopyCursor.OF_COPIES);
+        }
     }
 
     private void copyKeepers() {

@@ -13,11 +13,14 @@ import java.util.stream.Stream;
 /**
  * How far one host's entries have been given to the keepers.
  *
+ * @param host its number, plus {@link #OF_COPIES} for the copies that it has from the keepers
  * @param wholeMillis they have all from before this time, with their outcomes
  * @param next the first key that they have not been given
  * @param open the keys of those that they were given with no outcome, in order
  */
 record CopyCursor(int host, long wholeMillis, AuditRetention.Key next, List<AuditRetention.Key> open) {
+    static final int OF_COPIES = 1 << 30;
+
     private static final int MOST_NEW = 200;
 
     CopyCursor(int host, long wholeMillis) {
@@ -43,8 +46,9 @@ record CopyCursor(int host, long wholeMillis, AuditRetention.Key next, List<Audi
     }
 
     private Stream<Line> read(Kernel kernel, AuditRetention.Key first, AuditRetention.Key last) {
+        String table = host < OF_COPIES ? AuditEntry.TABLE : AuditEntry.COPIES_TABLE;
         return kernel
-                .examine(AuditLog.query(host, List.of(AuditEntry.TABLE), first, last)
+                .examine(AuditLog.query(host % OF_COPIES, List.of(table), first, last)
                         .atMost(MOST_NEW))
                 .facts()
                 .stream()

@@ -11,21 +11,21 @@ import org.jspecify.annotations.Nullable;
 record CopyMarks(Rows rows) {
     private static final byte SPACE = 22;
 
-    /** The kernel that has the keepers' entries before {@code next}. */
+    /** The kernel that has the entries in one of the keepers' spaces before {@code next}. */
     record Sent(int kernel, AuditRetention.Key next) {}
 
     @Nullable
-    Sent sent() {
-        byte[] row = rows.get(keyOf(Charter.KEEPERS));
+    Sent sent(byte space) {
+        byte[] row = rows.get(sentKey(space));
         return row == null
                 ? null
                 : Decoder.whole(
                         row, in -> new Sent((int) in.number(), new AuditRetention.Key(in.number(), in.number())));
     }
 
-    void setSent(Sent sent) {
+    void setSent(byte space, Sent sent) {
         rows.put(
-                keyOf(Charter.KEEPERS),
+                sentKey(space),
                 new Encoder()
                         .number(sent.kernel)
                         .number(sent.next.timeMillis())
@@ -41,6 +41,10 @@ record CopyMarks(Rows rows) {
 
     void setWholeBefore(int host, long millis) {
         rows.put(keyOf(host), new Encoder().number(millis).finish());
+    }
+
+    private static byte[] sentKey(byte space) {
+        return new Encoder().tag(SPACE).number(Charter.KEEPERS).tag(space).finish();
     }
 
     private static byte[] keyOf(int group) {

@@ -12,17 +12,23 @@ import dev.vatline.values.directory.AuditRetention;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The map leader's side of an {@link AuditCopier}: it keeps the kernels' entries, and gives its own to one kernel. */
+/** The map leader's side of an {@link AuditCopier}: it keeps the kernels' entries, and gives them and its own to one kernel. */
 public record KeeperCopies(Leadership leadership, Self self) {
     private static final byte SPACE = 20;
     private static final byte SHARES_SPACE = 21;
 
     public void keep(AdminRequest.KeepCopies batch, Consumer<AdminReply> reply) {
         for (AuditEntry entry : batch.entries()) {
-            long id = ((long) batch.host() << Integer.SIZE) | entry.number();
-            new AuditRetention(copies()).add(new AuditRetention.Key(entry.timeMillis(), id), entry);
+            int host = Math.min(batch.host(), CopyCursor.OF_COPIES);
+            if (host < CopyCursor.OF_COPIES || isMissing(entry)) {
+                copies().add(
+                                new AuditRetention.Key(
+                                        entry.timeMillis(), ((long) host << Integer.SIZE) | entry.number()),
+                                entry);
+            }
         }
         CopyMarks marks = new CopyMarks(leadership.rows());
         long before = marks.wholeBeforeMillis(batch.host());
@@ -33,19 +39,20 @@ public record KeeperCopies(Leadership leadership, Self self) {
 
     /** All kernels' copies count in the same shares, so a note of dropped ones may stand for any kernel's. */
     public void read(AdminRequest.ReadCopies from, Consumer<AdminReply> reply) {
-        ClusterMap map = self.map();
-        AdminReply page = copies().read(
-                        new AuditRetention.Key(from.fromMillis(), from.fromNumber()),
-                        line -> line.entry().action().equals(AuditRetention.DROPPED)
-                                || map.isAbandoned(
-                                        map.successorOf((int) (line.key().id() >> Integer.SIZE))));
+        AdminReply page =
+                copies().read(new AuditRetention.Key(from.fromMillis(), from.fromNumber()), this::mayLackOriginal);
         leadership.confirm(() -> reply.accept(page));
     }
 
     /** The keepers' next entries that no kernel has, or null. */
     @Nullable
     Unsent unsent() {
-        CopyMarks.Sent sent = new CopyMarks(leadership.rows()).sent();
+        Unsent ofMap = unsent(own());
+        return ofMap == null ? unsent(copies()) : ofMap;
+    }
+
+    private @Nullable Unsent unsent(KeeperEntries part) {
+        CopyMarks.Sent sent = new CopyMarks(leadership.rows()).sent(part.space());
         int present = sent == null ? Charter.KEEPERS : sent.kernel();
         List<Integer> keepers = self.charter().keepers().replicas();
         Seat safest = self.map().liveKernels().stream()
@@ -62,22 +69,43 @@ public record KeeperCopies(Leadership leadership, Self self) {
         }
         AuditRetention.Key from =
                 sent != null && safest.kernel() == present ? sent.next() : new AuditRetention.Key(0, 0);
-        AdminReply.Entries page = new KeeperEntries(leadership.rows()).read(from, _ -> true);
-        return page.entries().isEmpty() ? null : new Unsent(safest.kernel(), page);
+        AdminReply.Entries page = part.read(from, _ -> true);
+        return page.entries().isEmpty() ? null : new Unsent(part, safest.kernel(), page);
     }
 
     /** Does nothing if an entry has been added among these, or changed, while they were on their way. */
     void markSent(Unsent batch, Runnable then) {
-        if (batch.equals(unsent())) {
+        if (batch.equals(unsent(batch.part))) {
             var next = new AuditRetention.Key(batch.page.nextMillis(), batch.page.nextNumber());
-            new CopyMarks(leadership.rows()).setSent(new CopyMarks.Sent(batch.kernel, next));
+            new CopyMarks(leadership.rows()).setSent(batch.part.space(), new CopyMarks.Sent(batch.kernel, next));
             leadership.commit(then);
         }
+    }
+
+    /** Whether the keepers lack an entry that a kernel gives back, or its end. */
+    private boolean isMissing(AuditEntry entry) {
+        return Stream.concat(own().linesOf(entry), copies().linesOf(entry))
+                .map(line -> line.entry().outcome())
+                .allMatch(outcome -> outcome.equals(AuditEntry.STARTED) && !outcome.equals(entry.outcome()));
+    }
+
+    private boolean mayLackOriginal(AuditRetention.Line line) {
+        int host = (int) (line.key().id() >> Integer.SIZE);
+        ClusterMap map = self.map();
+        return line.entry().action().equals(AuditRetention.DROPPED)
+                || (host == CopyCursor.OF_COPIES
+                        ? Stream.concat(own().linesOf(line.entry()), copies().linesOf(line.entry()))
+                                .allMatch(line::equals)
+                        : map.isAbandoned(map.successorOf(host)));
+    }
+
+    private KeeperEntries own() {
+        return new KeeperEntries(leadership.rows());
     }
 
     private KeeperEntries copies() {
         return new KeeperEntries(leadership.rows(), SPACE, SHARES_SPACE);
     }
 
-    record Unsent(int kernel, AdminReply.Entries page) {}
+    record Unsent(KeeperEntries part, int kernel, AdminReply.Entries page) {}
 }

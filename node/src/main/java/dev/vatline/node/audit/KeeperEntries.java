@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
@@ -34,13 +35,35 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
 
     /** Adding an entry again changes only its outcome. */
     public void add(AuditEntry entry) {
-        var key = new AuditRetention.Key(entry.timeMillis(), entry.number());
+        add(new AuditRetention.Key(entry.timeMillis(), entry.number()), entry);
+    }
+
+    void add(AuditRetention.Key key, AuditEntry entry) {
         new AuditRetention(this).add(key, entry);
         CopyMarks marks = new CopyMarks(rows);
-        CopyMarks.Sent sent = marks.sent();
+        CopyMarks.Sent sent = marks.sent(space);
         if (sent != null && key.isBefore(sent.next())) {
-            marks.setSent(new CopyMarks.Sent(sent.kernel(), key));
+            marks.setSent(space, new CopyMarks.Sent(sent.kernel(), key));
         }
+    }
+
+    /** The lines that have this entry, whatever their outcomes and ids. */
+    Stream<Line> linesOf(AuditEntry entry) {
+        return Stream.iterate(
+                        scan(new AuditRetention.Key(entry.timeMillis(), 0), 1),
+                        found -> !found.isEmpty() && found.getFirst().key().timeMillis() == entry.timeMillis(),
+                        found -> scan(
+                                new AuditRetention.Key(
+                                        entry.timeMillis(),
+                                        nextId(found.getFirst().key().id(), entry.number())),
+                                1))
+                .map(List::getFirst)
+                .filter(line -> line.entry().ending("").equals(entry.ending("")));
+    }
+
+    /** The least id above this one that ends in the number. */
+    private static long nextId(long id, long number) {
+        return id + 1 + Integer.toUnsignedLong((int) (number - id - 1));
     }
 
     @Override

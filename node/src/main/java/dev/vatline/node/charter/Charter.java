@@ -204,7 +204,10 @@ public record Charter(
      * @param bound those that cannot be retired
      */
     public List<Integer> kernelsTooManyWithout(String name, Set<Integer> bound) {
-        ClusterMap.Member leaving = map.nodes().stream().filter(node -> node.name().equals(name)).findFirst().orElse(null);
+        ClusterMap.Member leaving = map.nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElse(null);
         if (leaving == null) {
             return List.of();
         }

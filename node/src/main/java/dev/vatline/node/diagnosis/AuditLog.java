@@ -18,8 +18,9 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -37,11 +38,11 @@ public record AuditLog(List<Line> entries, List<String> silent) {
 
     public static AuditLog read(Probe probe, Instant since) {
         long fromMillis = Math.max(0, since.toEpochMilli());
-        List<AuditEntry> entries = new ArrayList<>();
+        List<AuditEntry> ofKeepers = new ArrayList<>();
         boolean hasKeepers = readKeepers(
-                request -> probe.ask(Charter.KEEPERS, request), probe.hasAuditCopies(), fromMillis, entries);
-        Set<AuditEntry> ofKeepers =
-                entries.stream().map(AuditLog::identity).collect(Collectors.toCollection(HashSet::new));
+                request -> probe.ask(Charter.KEEPERS, request), probe.hasAuditCopies(), fromMillis, ofKeepers);
+        List<AuditEntry> entries = new ArrayList<>();
+        Map<AuditEntry, AuditEntry> copies = new LinkedHashMap<>();
         IntFunction<Query> tables = kernel -> query(
                 kernel,
                 List.of(AuditEntry.TABLE, AuditEntry.COPIES_TABLE),
@@ -49,10 +50,19 @@ public record AuditLog(List<Line> entries, List<String> silent) {
                 new AuditRetention.Key(Long.MAX_VALUE, 0));
         probe.forEach(Probe.inEach(probe.hosts(), tables), Fact.Saved.class, (_, row) -> {
             AuditEntry entry = entry(row);
-            if (TableKeys.table(row.key()).equals(AuditEntry.TABLE) || ofKeepers.add(identity(entry))) {
+            if (TableKeys.table(row.key()).equals(AuditEntry.TABLE)) {
                 entries.add(entry);
+            } else {
+                copies.merge(
+                        identity(entry), entry, (one, other) -> one.outcome().equals(AuditEntry.STARTED) ? other : one);
             }
         });
+        Set<AuditEntry> originals =
+                entries.stream().map(entry -> entry.ending("")).collect(Collectors.toSet());
+        ofKeepers.removeIf(entry -> originals.contains(entry.ending("")));
+        entries.addAll(0, ofKeepers);
+        entries.forEach(entry -> copies.remove(identity(entry)));
+        entries.addAll(copies.values());
         List<String> silent = new ArrayList<>(
                 probe.silentKernels().stream().map(Charter::show).toList());
         if (!hasKeepers) {
@@ -90,9 +100,9 @@ public record AuditLog(List<Line> entries, List<String> silent) {
                                 entries));
     }
 
-    /** Whether the keepers may have entries of abandoned kernels. */
+    /** Whether the keepers may have copies whose originals are lost, with a kernel or with their own disks. */
     public static boolean hasCopies(ClusterMap map, int clusterVersion) {
-        return clusterVersion >= Versions.SECOND && !map.heirs().isEmpty();
+        return clusterVersion >= Versions.SECOND && (!map.heirs().isEmpty() || map.version() > Charter.LEAST_SKIP);
     }
 
     /** For the entries in some of a host's tables, from one key to another, both included. */

@@ -2,11 +2,11 @@ package dev.vatline.simulator.abandon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.SurplusKernels;
 import dev.vatline.simulator.World;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -49,18 +49,19 @@ class DrainsAfterALossTest {
     }
 
     @Test
-void aDrainThatWasInterruptedRetiresItsSurplusWhenItIsRepeated() {
- site.amend(new Amendment.Drain("west-1"));
- world.runUntil(() -> world.map().hasRemoved("west-1"));
- world.run(Duration.ofSeconds(5));
+    void aDrainThatWasInterruptedRetiresItsSurplusWhenItIsRepeated() {
+        site.amend(new Amendment.Drain("west-1"));
+        world.runUntil(() -> world.map().hasRemoved("west-1"));
+        world.run(Duration.ofSeconds(5));
 
- assertThat(surplusWithout("west-1")).hasSize(1);
- site.amend(new Amendment.Retire(surplusWithout("west-1"), ""));
- world.run(Duration.ofSeconds(5));
- assertThat(surplusWithout("west-1")).isEmpty();
-}
+        assertThat(surplusWithout("west-1")).hasSize(1);
+        site.amend(new Amendment.Retire(surplusWithout("west-1"), ""));
+        world.run(Duration.ofSeconds(5));
+        assertThat(surplusWithout("west-1")).isEmpty();
+    }
 
-@Test void itRetiresNoneIfAllHave() {
+    @Test
+    void itRetiresNoneIfAllHave() {
         List.of(3, 4, 5).forEach(kernel -> bringFromTheSouth("visitor-" + kernel, kernel));
         site.abandonTheSouth();
 

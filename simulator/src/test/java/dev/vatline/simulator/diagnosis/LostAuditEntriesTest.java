@@ -33,7 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LostAuditEntriesTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
 
-    private final World world = World.plan().start();
+    private World world = World.plan().start();
 
     @Test
     void anEntryOutlivesTheKernelThatIsAbandonedWithIt() {
@@ -99,6 +99,27 @@ class LostAuditEntriesTest {
     }
 
     @Test
+    void anEntryOutlivesAKernelThatSharesTheMapsDisks() {
+        List<AuditLog.Line> before = loseTheOnlyDiskOfTheMapAndAKernel();
+
+        assertThat(entriesOf(world)).containsAll(before).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aCopyWhoseOriginalIsLostIsCopiedAgain(@TempDir Path folder) {
+        List<AuditLog.Line> before = loseTheOnlyDiskOfTheMapAndAKernel();
+
+        world.leaderOf(1).destroy();
+        abandon(1);
+        World restored =
+                World.plan().replicas(1).restoring(Backups.take(world, folder)).start();
+        restored.run(A_WHILE);
+
+        assertThat(entriesOf(world)).containsAll(before).doesNotHaveDuplicates();
+        assertThat(entriesOf(restored)).containsAll(before).doesNotHaveDuplicates();
+    }
+
+    @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
     void oneThatHasYetToBeCopiedOutlivesItsKernel() {
         forgetKeys(world.client("south"));
@@ -129,6 +150,29 @@ class LostAuditEntriesTest {
         }
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0");
+    }
+
+    /** Returns the entries from before. */
+    private List<AuditLog.Line> loseTheOnlyDiskOfTheMapAndAKernel() {
+        world = World.plan().replicas(1).start();
+        issue("teller");
+        forgetKeys(world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client());
+        forgetKeys(world.client("south"));
+        world.run(A_WHILE);
+        List<AuditLog.Line> before = entriesOf(world);
+        world.node("east-0").destroy();
+        world.heal();
+        world.run(A_WHILE);
+        abandon(0);
+        return before;
+    }
+
+    private void abandon(int kernel) {
+        world.run(Duration.ofMinutes(1));
+        ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(kernel), "")));
+        new SimulatedSalvage(world, "south").start().run(false);
+        world.run(A_WHILE);
     }
 
     private void abandonTheSouth() {

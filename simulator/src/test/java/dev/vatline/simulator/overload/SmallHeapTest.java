@@ -3,7 +3,6 @@ package dev.vatline.simulator.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,17 +44,18 @@ class SmallHeapTest {
     }
 
     @Test
-void aStagesAnswerThatOnlyTheKernelRefusesFailsItsPromiseAsTooLarge() {
- Waterworks works = new Waterworks(CAPS);
- Promise<byte[]> fitting = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE]));
- Promise<byte[]> refused = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE + 2_000]));
+    void aStagesAnswerThatOnlyTheKernelRefusesFailsItsPromiseAsTooLarge() {
+        Waterworks works = new Waterworks(CAPS);
+        Promise<byte[]> fitting = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE]));
+        Promise<byte[]> refused = works.client.promise(CompletableFuture.completedFuture(new byte[LARGE + 2_000]));
 
- assertThat(works.client.await(fitting)).hasSize(LARGE);
- assertThatThrownBy(() -> works.client.await(refused)).hasMessageContainingAll("TooLarge", "threw");
- works.world.await(works.client.saved());
-}
+        assertThat(works.client.await(fitting)).hasSize(LARGE);
+        assertThatThrownBy(() -> works.client.await(refused)).hasMessageContainingAll("TooLarge", "threw");
+        works.world.await(works.client.saved());
+    }
 
-@Test void aLinkThatIsCutOffDoesNotKeepAnotherFromItsTurn() {
+    @Test
+    void aLinkThatIsCutOffDoesNotKeepAnotherFromItsTurn() {
         Waterworks works = new Waterworks(CAPS);
         Flooder toWest = works.pumpOn(0);
         Flooder toSouth = works.pumpOn(0);
