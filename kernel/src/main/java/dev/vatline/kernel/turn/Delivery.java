@@ -99,6 +99,11 @@ public interface Delivery {
         return false;
     }
 
+    /** The keys of the saved rows that an idle turn reads and puts again. */
+    default List<byte[]> idleRows() {
+        return List.of();
+    }
+
     /** Says that the turn's result has a feed's entries, so it must arrive whatever their promises have settled to. */
     default void noteHandOut() {}
 

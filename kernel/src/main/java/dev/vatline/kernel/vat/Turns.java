@@ -301,6 +301,7 @@ public final class Turns {
         private boolean lacksHeap;
         private long heapBytes;
         private boolean isIdle;
+        private List<byte[]> idleRows = List.of();
         private @Nullable CallId callId;
         private @Nullable Value endedStep;
         private HandOuts.@Nullable Plan standIns;
@@ -365,7 +366,7 @@ public final class Turns {
                 breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             }
             if (breach == null) {
-                breach = quotas.check(vat, turn.acts(), endedStep, this::upgrade);
+                breach = quotas.check(vat, turn.acts(), endedStep, () -> upgrade(turn));
             }
             if (breach != null) {
                 return breach;
@@ -381,13 +382,35 @@ public final class Turns {
             return !lacksHeap;
         }
 
-        /** The acts of a turn that would only load the object and save it again. They are never applied. */
-        private List<Act> upgrade() {
+        /** The acts of a turn that would only load and save the object, and the rows that this one enlarges. They are never applied. */
+        private List<Act> upgrade(Turn turn) {
+            List<byte[]> enlarged = new ArrayList<>();
+            for (Act act : turn.acts()) {
+                if (act instanceof Act.Put put && put.object() == object()) {
+                    Value old = row(put.key());
+                    if (old != null && Growth.weigh(put.row()) > Growth.weigh(old)) {
+                        enlarged.add(put.key());
+                    }
+                }
+            }
+            Turn idle = runIdle(enlarged);
+            // A turn may overwrite a row that cannot be read.
+            return (idle.outcome() instanceof Outcome.Failure && !enlarged.isEmpty() ? runIdle(List.of()) : idle)
+                    .acts();
+        }
+
+        private Turn runIdle(List<byte[]> rows) {
             View idle = new View(vat, actor, Value.EMPTY, false, null);
             idle.isIdle = true;
-            List<Act> acts = programs.run(idle).acts();
+            idle.idleRows = rows;
+            Turn turn = programs.run(idle);
             idle.decide(false);
-            return acts;
+            return turn;
+        }
+
+        @Override
+        public List<byte[]> idleRows() {
+            return idleRows;
         }
 
         @Override

@@ -137,6 +137,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public List<byte[]> idleRows() {
+        return read(kernel::idleRows);
+    }
+
+    @Override
     public void whenDecided(Consumer<Boolean> listener) {
         kernel.whenDecided(listener);
     }

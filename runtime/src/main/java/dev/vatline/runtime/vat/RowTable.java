@@ -280,6 +280,24 @@ public final class RowTable<K, V> implements Table<K, V> {
         }
     }
 
+    /** Reads one of an object's saved rows and puts it back, in this version's form. */
+    static void putAgain(Durable<?> object, byte[] whole) {
+        String name = new String(whole, 0, KeyCodec.nameLength(whole), StandardCharsets.UTF_8);
+        for (ObjectType.TableSlot slot :
+                ObjectType.of(object.getClass()).tables().values()) {
+            if (slot.name().equals(name) && FieldAccess.get(slot.field(), object) instanceof RowTable<?, ?> table) {
+                table.putAgain(whole);
+            }
+        }
+    }
+
+    private void putAgain(byte[] whole) {
+        Value row = row(whole);
+        if (row != null) {
+            put(key(whole, KeyCodec.nameLength(whole)), value(whole, row));
+        }
+    }
+
     static boolean hasSavedRows(ObjectType.TableSlot slot, TurnScope scope) {
         byte[] name = slot.name().getBytes(StandardCharsets.UTF_8);
         return !scope.delivery()

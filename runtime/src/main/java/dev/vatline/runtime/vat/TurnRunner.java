@@ -126,6 +126,7 @@ public final class TurnRunner {
     private Turn deliver(LiveObject object, @Nullable Value state, @Nullable Function<RemoteMethod, Object> parts) {
         scope.begin(object);
         if (delivery.isIdle()) {
+            delivery.idleRows().forEach(key -> RowTable.putAgain(object.instance(), key));
             scope.saveObjects(object.isBorn() ? state : null, code);
             return new Turn(scope.finish(), Outcome.Data.NOTHING);
         }
