@@ -114,7 +114,7 @@ record Detours(int self, Gate gate, Protocol protocol, Relay relay) {
         int sender = Position.sender(position);
         protocol.links.reportPassed(sender);
         if (sender == self) {
-            protocol.retirement.notePassed(self);
+            protocol.retirement.noteOwnRelayEnded();
         }
     }
 

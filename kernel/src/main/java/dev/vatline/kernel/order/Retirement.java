@@ -56,6 +56,7 @@ public final class Retirement {
     private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
+    private boolean hasOwnRelayEnded;
 
     public Retirement(
             Store store,
@@ -93,6 +94,10 @@ public final class Retirement {
         Key key = clists.takeDoubtful();
         if (key == null) {
             clists.drops.endStep();
+            if (hasOwnRelayEnded) {
+                hasOwnRelayEnded = false;
+                notePassed(self);
+            }
             return false;
         }
         Entry entry = clists.peek(key.major(), key.minor());
@@ -178,6 +183,11 @@ public final class Retirement {
         // A result that a vat or a host only awaits may have no entry yet.
         boolean hadEntry = vat != Names.NONE && !Names.isPromise(vat) && !Names.isSystemVat(vat) && !watcher.isSole();
         return hadEntry && watcher.kernel() == self && homes.isHere(vat) && clists.peek(vat, watcher.ticket()) == null;
+    }
+
+    /** As {@link #notePassed} for this kernel, when the step ends. One packet can end many relays, and each look may list the gate. */
+    void noteOwnRelayEnded() {
+        hasOwnRelayEnded = true;
     }
 
     /** Notes that more of this kernel's frames may have passed at a peer. */

@@ -50,6 +50,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aPacketThatEndsManyRelaysStaysWithinAStepsBudget() {
+        assertThat(RandomRun.of(Setting.abandoning(7_400_279)).failed()).isFalse();
+    }
+
+    @Test
     void everyPromiseHoldsThroughLossesOfKernelsThatRunAhead() {
         Tally tally = Tally.of(
                 1,
