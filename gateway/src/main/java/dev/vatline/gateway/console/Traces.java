@@ -1,5 +1,7 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.node.diagnosis.Probe;
+import java.util.function.BiFunction;
 import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
@@ -48,7 +50,7 @@ final class Traces {
 
     private HttpReply list(AdminReply reply) {
         AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-        Set<TraceId> unfinished = unfinished(all);
+        Set<TraceId> unfinished = unfinished(all, UnfinishedTraces::bySequels);
         return Answers.json(new Listing(
                 TraceSpan.byTrace(all.spans().stream())
                         .map(spans -> listed(spans, all, unfinished))
@@ -64,7 +66,7 @@ final class Traces {
         }
         return Answers.waiting(() -> {
             AdminReply.Spans before = read(id);
-            boolean isUnfinished = !unfinished(before).isEmpty();
+            boolean isUnfinished = !unfinished(before, UnfinishedTraces::among).isEmpty();
             // The spans are read again, since a wait that has ended meanwhile has added some.
             AdminReply.Spans after = read(id);
             boolean isWaiting = isUnfinished || !after.spans().equals(before.spans());
@@ -77,10 +79,10 @@ final class Traces {
                 AdminReply.Spans.class, ask(new AdminRequest.ReadTrace(id)).join());
     }
 
-    private Set<TraceId> unfinished(AdminReply.Spans reply) {
+    private Set<TraceId> unfinished(AdminReply.Spans reply, BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
         return reply.spans().isEmpty()
                 ? Set.of()
-                : UnfinishedTraces.among(Answers.probe(node.administration()), reply.spans());
+                : search.apply(Answers.probe(node.administration()), reply.spans());
     }
 
     CompletionStage<HttpReply> sample(Request request) {

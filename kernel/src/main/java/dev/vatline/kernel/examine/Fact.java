@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.VatMove;
@@ -90,6 +91,7 @@ public sealed interface Fact {
      * @param ticket of the watch that it is, carries or answers
      * @param seam the seam that it must reach before a splice can pass
      * @param messages the start of each message of a chain
+     * @param trace the two halves of a traced call's trace id, in exclusive or
      */
     record Resting(
             Space space,
@@ -102,8 +104,7 @@ public sealed interface Fact {
             long seam,
             List<Excerpt> messages,
             long sizeBytes,
-            long[] references,
-            Obstacle obstacle)
+            long[] references, Obstacle obstacle, Optional<Long> trace)
             implements Fact {
         public enum Kind {
             CALL,
@@ -123,7 +124,7 @@ public sealed interface Fact {
 
         @Override
         public boolean concerns(long name) {
-            return decides(name) || name == seam || (!Names.isPromise(name) && Via.contains(references, name));
+            return decides(name) || name == seam || trace.equals(Optional.of(name)) || (!Names.isPromise(name) && Via.contains(references, name));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact.Resting.Kind;
 import dev.vatline.kernel.frame.Answer;
@@ -79,9 +80,7 @@ public final class Frames {
                     call.steps().sizeBytes(),
                     parcels.stream()
                             .flatMap(parcel -> parcel.copies().stream())
-                            .mapToLong(Copy::name)
-                            .toArray(),
-                    obstacle);
+                            .mapToLong(Copy::name).toArray(), obstacle, Optional.ofNullable(call.context().trace()).map(trace -> trace.traceHigh() ^ trace.traceLow()));
         }
 
         Fact.Resting bare(Kind kind) {
@@ -100,8 +99,7 @@ public final class Frames {
                     seam,
                     List.of(),
                     0,
-                    references.toArray(),
-                    obstacle);
+                    references.toArray(), obstacle, Optional.empty());
         }
     }
 }

@@ -2,6 +2,10 @@ package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import dev.vatline.node.telemetry.TraceSpan;
+import dev.vatline.node.diagnosis.Probe;
+import java.util.function.BiFunction;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -25,8 +29,17 @@ class MisleadingReportsTest {
     private final World world = office.world;
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aTraceIsUnfinishedWhileItsOneWayCallRestsBehindAParkedTurn() {
+ checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::among);
+}
+
+@Test
+@ExpectedToFail(withExceptions = AssertionError.class)
+void soItIsInTheListOfTraces() {
+ checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::bySequels);
+}
+
+private void checkAOneWayCallBehindAParkedTurn(BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
         TraceId trace = new TraceId(1, 2);
         // She has nothing to answer, so the step throws.
         office.carol.answerAfter(office.ann.ping());
@@ -40,7 +53,7 @@ class MisleadingReportsTest {
         var spans = office.ask(new AdminRequest.ReadTrace(trace))
                 .expect(AdminReply.Spans.class)
                 .spans();
-        assertThat(UnfinishedTraces.among(office.probe(), spans))
+        assertThat(search.apply(office.probe(), spans))
                 .containsExactly(spans.getFirst().trace());
     }
 
