@@ -34,7 +34,9 @@ That still let a node that was cut off take a revoked token for as long as the c
   A denial that lasts until some version of the map lets the sender choose a version that never comes. So a denial names its sender, and counts only while the node's map has that sender.
 
 - **Without the map, the command sends denials to every node.** A node proposes the revocation every ten seconds, for as long as its charter lists both the denied token and the sender.
-  So a denial never outlasts the outage as a second kind of revocation. If two administrators deny each other, the first revocation to commit voids the other denial.
+  So a denial never outlasts the outage as a second kind of revocation.
+- **Revoking an administrator first gathers every node's denials**, and they commit with it. A denial that exists while its sender is in the newest charter is older than that revocation, so no clock is needed.
+  Dating denials was considered, but a cut-off node with a slow clock would let a revoked administrator end others' tokens. If two administrators deny each other, both go, unless one is the last.
 
 ## What no node can know
 
@@ -42,6 +44,7 @@ That still let a node that was cut off take a revoked token for as long as the c
 |---|---|---|
 | A region that neither the other nodes nor the operator can reach | The token was revoked elsewhere. | Nothing was revoked, and the region must go on serving that token. |
 | A lone node that the revoking operator cannot reach | The others revoked the token. | The others were destroyed, and its holder needs `status` and `override` to save the data. |
+| A node with a denial, which was away when its sender was revoked | The sender made it while still an administrator. | It had been revoked a moment earlier, and is ending other people's tokens. |
 
 Any rule that refuses the token in the first history refuses it in the second. So `token revoke` names such nodes and exits with 1, `status` lists them, and the keepers take no change from them.
 A token with `--expires` bounds the time.

@@ -72,6 +72,7 @@ record AdminHandler(
             case AdminRequest.KeepMapEntries(int kernel, List<AuditEntry> entries) ->
                 change(kernel, leader -> keepCopies(leader, entries), "", reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
+            case AdminRequest.ListTokens _ -> reply.accept(denials.unrevoked());
             case AdminRequest.Deny deny -> denials.add(deny, reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
             case AdminRequest.ResumeCopy copy -> withCuts(copy.kernel(), reply, cuts -> cuts.take(copy, reply));
@@ -94,8 +95,7 @@ record AdminHandler(
             case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
             case AdminRequest.PermitFounding _ -> permitFounding(reply);
-            case AdminRequest.Found _, AdminRequest.Amend _, AdminRequest.ListTokens _, AdminRequest.Change _ ->
-                reply.accept(NOT_HERE);
+            case AdminRequest.Found _, AdminRequest.Amend _, AdminRequest.Change _ -> reply.accept(NOT_HERE);
         }
     }
 
@@ -111,7 +111,7 @@ record AdminHandler(
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
             case AdminRequest.OverrideGate(int group, List<Integer> present) ->
                 overrideGate(group, present, who, reply);
-            case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, who, reply);
+            case AdminRequest.Propose proposal -> amend(proposal, who, reply);
         }
     }
 
@@ -277,12 +277,13 @@ record AdminHandler(
     }
 
     /** A node that has missed a revocation could otherwise let the revoked token make itself another. */
-    private void amend(long askersVersion, Amendment amendment, String who, Consumer<AdminReply> reply) {
+    private void amend(AdminRequest.Propose proposal, String who, Consumer<AdminReply> reply) {
+        Amendment amendment = proposal.amendment();
         MapLeader keeper = shards.first().replicas.mapLeader();
-        if (keeper == null || askersVersion < self.charter().version() || !keeper.canJudge(amendment)) {
+        if (keeper == null || proposal.charterVersion() < self.charter().version() || !keeper.canJudge(amendment)) {
             reply.accept(NOT_HERE);
         } else {
-            keeper.amend(who, amendment, reply);
+            keeper.amend(who, amendment, proposal.denials().orElse(List.of()), reply);
         }
     }
 }

@@ -1,13 +1,12 @@
 package dev.vatline.gateway.console;
 
-import dev.vatline.node.diagnosis.Probe;
-import java.util.function.BiFunction;
 import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.UnfinishedTraces;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -80,9 +80,7 @@ final class Traces {
     }
 
     private Set<TraceId> unfinished(AdminReply.Spans reply, BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
-        return reply.spans().isEmpty()
-                ? Set.of()
-                : search.apply(Answers.probe(node.administration()), reply.spans());
+        return reply.spans().isEmpty() ? Set.of() : search.apply(Answers.probe(node.administration()), reply.spans());
     }
 
     CompletionStage<HttpReply> sample(Request request) {

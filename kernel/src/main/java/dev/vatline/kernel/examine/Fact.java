@@ -1,6 +1,5 @@
 package dev.vatline.kernel.examine;
 
-import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.VatMove;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Unobserved;
 import java.util.List;
+import java.util.Optional;
 
 /** What one row says, for an operator. Times are since the epoch, by the clock of the kernel that has the row. */
 public sealed interface Fact {
@@ -104,7 +104,9 @@ public sealed interface Fact {
             long seam,
             List<Excerpt> messages,
             long sizeBytes,
-            long[] references, Obstacle obstacle, Optional<Long> trace)
+            long[] references,
+            Obstacle obstacle,
+            Optional<Long> trace)
             implements Fact {
         public enum Kind {
             CALL,
@@ -124,7 +126,10 @@ public sealed interface Fact {
 
         @Override
         public boolean concerns(long name) {
-            return decides(name) || name == seam || trace.equals(Optional.of(name)) || (!Names.isPromise(name) && Via.contains(references, name));
+            return decides(name)
+                    || name == seam
+                    || trace.equals(Optional.of(name))
+                    || (!Names.isPromise(name) && Via.contains(references, name));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.examine;
 
-import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact.Resting.Kind;
 import dev.vatline.kernel.frame.Answer;
@@ -13,6 +12,7 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 
 /** Describes frames that are at rest. */
@@ -80,7 +80,10 @@ public final class Frames {
                     call.steps().sizeBytes(),
                     parcels.stream()
                             .flatMap(parcel -> parcel.copies().stream())
-                            .mapToLong(Copy::name).toArray(), obstacle, Optional.ofNullable(call.context().trace()).map(trace -> trace.traceHigh() ^ trace.traceLow()));
+                            .mapToLong(Copy::name)
+                            .toArray(),
+                    obstacle,
+                    Optional.ofNullable(call.context().trace()).map(trace -> trace.traceHigh() ^ trace.traceLow()));
         }
 
         Fact.Resting bare(Kind kind) {
@@ -99,7 +102,9 @@ public final class Frames {
                     seam,
                     List.of(),
                     0,
-                    references.toArray(), obstacle, Optional.empty());
+                    references.toArray(),
+                    obstacle,
+                    Optional.empty());
         }
     }
 }

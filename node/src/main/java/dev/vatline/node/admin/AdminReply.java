@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.Page;
+import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
@@ -64,6 +65,9 @@ public sealed interface AdminReply {
     record Decided(int count) implements AdminReply {}
 
     record Tokens(List<Token> tokens) implements AdminReply {}
+
+    /** A node's denials of tokens that its charter still has. */
+    record Unrevoked(List<Denial> denials) implements AdminReply {}
 
     /** The nodes that have saved a denial. */
     record Denied(List<String> nodes) implements AdminReply {

@@ -76,8 +76,16 @@ public sealed interface AdminRequest {
 
     record Amend(Amendment amendment) implements AdminRequest {}
 
-    /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
-    record Propose(long charterVersion, Amendment amendment) implements Change {}
+    /**
+     * An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found.
+     *
+     * @param denials those that the nodes have, if the amendment could void some. They are carried out with it.
+     */
+    record Propose(long charterVersion, Amendment amendment, Optional<List<Denial>> denials) implements Change {
+        public Propose(long charterVersion, Amendment amendment) {
+            this(charterVersion, amendment, Optional.empty());
+        }
+    }
 
     /** Gives a denial to those of these nodes that can be reached. Gets {@link AdminReply.Denied}. Each also denies whatever secret it has under {@code name}. */
     record Deny(Denial denial, List<String> nodes, Optional<String> name) implements AdminRequest {
@@ -86,7 +94,7 @@ public sealed interface AdminRequest {
         }
     }
 
-    /** Gets {@link AdminReply.Tokens}. */
+    /** Gets {@link AdminReply.Tokens}. A node that asks another gets {@link AdminReply.Unrevoked}, though 0.4.0 declines. */
     record ListTokens() implements AdminRequest {}
 
     /** Reads some of one kernel's rows. Gets {@link AdminReply.Examined}. */

@@ -4,6 +4,8 @@ import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
 
 import dev.vatline.base.Versions;
+import dev.vatline.node.access.Denial;
+import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -22,9 +24,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's request, asks the nodes that can answer it, and puts their answers together. */
@@ -185,9 +189,34 @@ public final class AdminRouter {
                     self.map().named(name) == null
                             ? new AdminReply.Refused("the cluster has no node named " + Labels.printable(name))
                             : new AdminReply.Done());
+        } else if (amendment instanceof Amendment.Revoke revocation
+                && self.charter().tokens().stream()
+                        .anyMatch(token -> token.name().equals(revocation.name())
+                                && token.grant().administer())) {
+            revokeAdministrator(revocation, who, reply);
         } else {
             askGroup(proposal, Charter.KEEPERS, reply);
         }
+    }
+
+    /** Its denials end with it, so they are gathered first. Other changes meanwhile must not be able to hold it off. */
+    private void revokeAdministrator(Amendment.Revoke revocation, String who, Consumer<AdminReply> reply) {
+        Charter before = self.charter();
+        List<Token> involved = before.tokens().stream()
+                .filter(token -> token.isOf(who) || token.name().equals(revocation.name()))
+                .toList();
+        ask(new AdminRequest.ListTokens(), everyone(), answers -> {
+            List<Denial> denials = answers.stream()
+                    .flatMap(answer ->
+                            answer instanceof AdminReply.Unrevoked some ? some.denials().stream() : Stream.empty())
+                    .distinct()
+                    .toList();
+            Charter basis = self.charter().tokens().containsAll(involved) ? self.charter() : before;
+            askGroup(
+                    new Signed(who, new AdminRequest.Propose(basis.version(), revocation, Optional.of(denials))),
+                    Charter.KEEPERS,
+                    reply);
+        });
     }
 
     private void found(Consumer<AdminReply> reply) {

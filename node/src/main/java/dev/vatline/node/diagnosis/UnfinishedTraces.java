@@ -1,6 +1,5 @@
 package dev.vatline.node.diagnosis;
 
-import java.util.Optional;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -21,20 +21,21 @@ public final class UnfinishedTraces {
     private UnfinishedTraces() {}
 
     /** A call whose result nobody holds can rest anywhere, so this may search every kernel's queues for each trace. */
-public static Set<TraceId> among(Probe probe, List<TraceSpan> spans) {
- Set<TraceId> unfinished = bySequels(probe, spans);
- Locator locator = new Locator(probe);
- for (TraceId trace : spans.stream().map(TraceSpan::trace).distinct().toList()) {
-  long mark = trace.high() ^ trace.low();
-  if (!unfinished.contains(trace) && locator.frame(mark, call -> call.trace().equals(Optional.of(mark)), true) != null) {
-   unfinished.add(trace);
-  }
- }
- return unfinished;
-}
+    public static Set<TraceId> among(Probe probe, List<TraceSpan> spans) {
+        Set<TraceId> unfinished = bySequels(probe, spans);
+        Locator locator = new Locator(probe);
+        for (TraceId trace : spans.stream().map(TraceSpan::trace).distinct().toList()) {
+            long mark = trace.high() ^ trace.low();
+            if (!unfinished.contains(trace)
+                    && locator.frame(mark, call -> call.trace().equals(Optional.of(mark)), true) != null) {
+                unfinished.add(trace);
+            }
+        }
+        return unfinished;
+    }
 
-/** Reads only the promises and steps that the spans name, which is cheap enough for a list that is polled. */
-public static Set<TraceId> bySequels(Probe probe, List<TraceSpan> spans) {
+    /** Reads only the promises and steps that the spans name, which is cheap enough for a list that is polled. */
+    public static Set<TraceId> bySequels(Probe probe, List<TraceSpan> spans) {
         Map<Long, Set<TraceId>> traces = new HashMap<>();
         Map<Integer, List<Range>> rows = new TreeMap<>();
         for (TraceSpan span : spans) {

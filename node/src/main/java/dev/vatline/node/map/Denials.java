@@ -67,6 +67,12 @@ public final class Denials {
                         isSaved && self.listsToken(denial.byDigest()) ? List.of(self.name()) : List.of())));
     }
 
+    public AdminReply unrevoked() {
+        return new AdminReply.Unrevoked(all.stream()
+                .filter(denial -> listed(denial.digest()).isPresent())
+                .toList());
+    }
+
     private void proposeLater() {
         if (!isProposalDue) {
             isProposalDue = true;

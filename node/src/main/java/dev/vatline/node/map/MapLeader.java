@@ -4,6 +4,8 @@ import dev.vatline.base.Rows;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
+import dev.vatline.node.access.Denial;
+import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.audit.KeeperCopies;
@@ -28,6 +30,7 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -319,7 +322,7 @@ public final class MapLeader {
     }
 
     /** Gives an objection, or says that it is done once the amendment has committed and would outlive any one region. */
-    public void amend(String who, Amendment amendment, Consumer<AdminReply> then) {
+    public void amend(String who, Amendment amendment, List<Denial> denials, Consumer<AdminReply> then) {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
@@ -344,11 +347,34 @@ public final class MapLeader {
                         name + " has not shown its data folder to the map. Start it, and repeat this"));
                 return;
             }
-            Charter listed = isNew ? list(next, who, amendment) : next;
+            Charter listed = isNew ? revokeDenied(list(next, who, amendment), denials) : next;
             commit(listed, committed -> then.accept(confirmation(committed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
+    }
+
+    /** Only a denial whose sender is still in the latest charter is known to be older than that sender's revocation. */
+    private Charter revokeDenied(Charter draft, List<Denial> denials) {
+        Map<String, Token> tokens = new HashMap<>();
+        latest.tokens().forEach(token -> tokens.put(token.digest(), token));
+        Charter next = draft;
+        for (Denial denial : denials) {
+            Token denied = tokens.get(denial.digest());
+            Token sender = tokens.get(denial.byDigest());
+            if (denied != null && sender != null && next.tokens().contains(denied)) {
+                var revocation = new Amendment.Revoke(denied.name());
+                try {
+                    next = list(
+                            Amender.amend(next, revocation, roll),
+                            sender.grant().holder(),
+                            revocation);
+                } catch (Amender.Objection objection) {
+                    LOG.warn("A revocation that was made without the map is void: {}", objection.getMessage());
+                }
+            }
+        }
+        return next;
     }
 
     private boolean acceptFolder(String name) {

@@ -2,23 +2,23 @@ package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import dev.vatline.node.telemetry.TraceSpan;
-import dev.vatline.node.diagnosis.Probe;
-import java.util.function.BiFunction;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.UnfinishedTraces;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -30,16 +30,16 @@ class MisleadingReportsTest {
 
     @Test
     void aTraceIsUnfinishedWhileItsOneWayCallRestsBehindAParkedTurn() {
- checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::among);
-}
+        checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::among);
+    }
 
-@Test
-@ExpectedToFail(withExceptions = AssertionError.class)
-void soItIsInTheListOfTraces() {
- checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::bySequels);
-}
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soItIsInTheListOfTraces() {
+        checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::bySequels);
+    }
 
-private void checkAOneWayCallBehindAParkedTurn(BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
+    private void checkAOneWayCallBehindAParkedTurn(BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
         TraceId trace = new TraceId(1, 2);
         // She has nothing to answer, so the step throws.
         office.carol.answerAfter(office.ann.ping());

@@ -254,6 +254,27 @@ class RevocationTest {
     }
 
     @Test
+    void aDenialThatTheMapHasYetToHearOutlastsItsSender() {
+        Token teller = denyATellerAtTheNode();
+
+        revoke();
+
+        assertStaysRevoked(teller);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void soItDoesIfEveryNodeThatHasItIsAwayJustThen() {
+        Token teller = denyATellerAtTheNode();
+
+        Cut cut = cutOff(_ -> true);
+        revoke();
+        cut.mend();
+
+        assertStaysRevoked(teller);
+    }
+
+    @Test
     void aLoneNodeEndsItsEarlierSecretOfANameThatWasUsedAgain() {
         cutOff(_ -> true);
         revoke();
@@ -262,6 +283,23 @@ class RevocationTest {
         assertThat(denyEverywhere(List.of(Tokens.digest("a later secret")))).isEmpty();
 
         assertThat(Probe.client(world, stray, SECRET).refusal().cause()).isEqualTo(Cause.TOKEN);
+    }
+
+    private Token denyATellerAtTheNode() {
+        Token teller = new Token("teller", Tokens.digest("teller"), Grant.everything("teller"));
+        operator.amend(new Amendment.Issue(teller));
+        world.run(Duration.ofSeconds(5));
+        askStray(new AdminRequest.Deny(new Denial(teller.digest(), LEAKED.digest()), List.of(stray)))
+                .expect(AdminReply.Denied.class);
+        return teller;
+    }
+
+    private void assertStaysRevoked(Token token) {
+        world.run(Duration.ofSeconds(30));
+        assertThat(world.node(stray).charter().tokens()).doesNotContain(token, LEAKED);
+        assertThat(world.node(stray).charter().changes())
+                .map(entry -> entry.who() + " " + entry.action() + " " + entry.subject())
+                .containsOnlyOnce("leaked token revoke " + token.name(), "admin token revoke leaked");
     }
 
     private List<String> denyEverywhere(List<String> known) {
