@@ -24,6 +24,15 @@ from data that had been gathered for another.
 
 That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it still misses such a call.
 
+## What is not looked for
+
+Neither was built.
+
+| What | What it would take |
+|---|---|
+| A dead link on which nothing waits | A connection between every two leaders' nodes: about 180,000 for 600 nodes, most of which never talk. |
+| The kernel where a backlog waits | Its sender hears only of deliveries, so the console would search every kernel's queues at each poll. Its column says "First hop". |
+
 ## A class that stayed broken
 
 The JDK reads its time zones from a file, once. If sockets had taken every handle just then, the class failed until the process ended.
