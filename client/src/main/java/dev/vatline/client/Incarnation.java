@@ -424,7 +424,8 @@ final class Incarnation implements Line.Owner {
         while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
             List<FromClient> packet = outbox.takePacket();
             if (!holdsEvents && receipts.isOwed(true)) {
-                packet.add(receipts.acknowledge());
+                // First, or results that have been read would count against these requests.
+                packet.addFirst(receipts.acknowledge());
             }
             line.send(packet);
         }

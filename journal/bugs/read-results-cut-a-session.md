@@ -1,0 +1,11 @@
+# A session was cut for results that it had read
+
+Found by: a test of services, after a change of pacing.
+
+**How it showed.** With a hard cap of 128 KiB, a worker ran a batch of 150 KB. Its report ended it with `ConnectionCut`, and the service stood still.
+
+**Cause.** A client acknowledged events at the end of a packet, so the requests before that were judged as if they were unread.
+
+**Fix.** The acknowledgment goes first.
+
+**Test.** `WorkersTest.callersThatAreEachWithinTheHardCap*`.
