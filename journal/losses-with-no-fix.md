@@ -43,7 +43,7 @@ Replica C is down. Then the disks of A and B are destroyed, and C returns.
 Nothing that is left differs, so the call cannot be had back. The kernel waits, and only an `override` accepts the loss. More replicas would take more lost disks, and then meet the same pair.
 
 If another kernel had a frame from the lost commit, the whole kernel stops, since [nothing says which vats ran in it](bugs/a-contradicted-kernel-stays-down.md). That shows that no node can pick the
-untouched vats. An operator may know them, and can [rescue them](rescuing-vats.md).
+untouched vats. An operator may know them, so losing those too could be avoided.
 
 ## A neighbour that ran ahead of two lost disks
 

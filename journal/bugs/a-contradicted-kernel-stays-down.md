@@ -36,7 +36,7 @@ It served again, and `status` showed no problem in any of these simulated runs:
 The third and fourth could be broken explicitly, by a survey like that of `abandon`. The second and fifth are the case above: no frame or promise is in doubt, only a field. So it was not kept.
 
 **What was fixed.** `backup` refused, and `abandon` left the kernel's rows in files that no command could read. Now `backup --stopped-kernel` copies them from the leader that refuses to serve, and `export` reads that copy.
-Its manifest has another name, so no release restores it. An operator can compare it with an export of the survivors, and make the vats again with fields that are right. Those that the lost commits did not touch can be [rescued](../rescuing-vats.md).
+Its manifest has another name, so no release restores it. An operator can compare it with an export of the survivors, and make the vats again with fields that are right.
 
 An override that loses nothing a peer has seen [does resume](override-did-not-resume.md).
 

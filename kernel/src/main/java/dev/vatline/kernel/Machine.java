@@ -421,10 +421,7 @@ final class Machine implements Kernel {
     @Override
     public boolean repair(Repair.Batch batch) {
         hosting.moving.hold(batch.holdsMoves());
-        if (batch.repairs().stream().noneMatch(Repair.Rescue.class::isInstance)) {
-            hosting.moving.giveUpRescue();
-        }
-        return protocol.repairing.apply(batch, hosting.moving::rescue);
+        return protocol.repairing.apply(batch);
     }
 
     @Override

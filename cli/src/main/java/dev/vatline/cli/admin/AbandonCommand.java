@@ -72,29 +72,6 @@ public final class AbandonCommand implements Callable<Integer> {
                     + " A retry of a request from before the loss then runs again.")
     private boolean forgetsKeys;
 
-    // Saves the vats of a kernel that has lost history. Off, since one that ran in the lost commits could do that work
-    // twice. Turn it on for those that are known not to have. Its gain was not measured. See journal/rescuing-vats.md.
-    @ArgGroup(exclusive = false)
-    private @Nullable Rescued rescued;
-
-    private static final class Rescued {
-        @Option(
-                names = "--rescue",
-                required = true,
-                paramLabel = "VAT",
-                description =
-                        "Save this vat of a kernel that has lost history. Repeat it for others. Name only vats that did"
-                                + " not run in the lost commits: any other could do that work twice.")
-        List<String> vats = List.of();
-
-        @Option(
-                names = "--from",
-                required = true,
-                paramLabel = "FOLDER",
-                description = "The copy that `vatline backup --stopped-kernel` has just made.")
-        Path folder = Path.of("");
-    }
-
     @Mixin
     private Operator operator = new Operator();
 
@@ -105,31 +82,19 @@ public final class AbandonCommand implements Callable<Integer> {
         if (!Versions.OF_RELEASE.has(charter.clusterVersion())) {
             throw new IllegalStateException(ClusterVersion.explainLack(charter.clusterVersion()));
         }
-        List<Integer> lost = choose(charter.map());
-        if (rescued == null) {
-            return abandon(lost, null);
-        }
-        try (VatRescue rescue = new VatRescue(rescued.folder, rescued.vats, charter)) {
-            if (!lost.contains(rescue.kernel) && !charter.map().isAbandoned(rescue.kernel)) {
-                throw new IllegalArgumentException(
-                        "the copy is of kernel " + rescue.kernel + ", which is not to be abandoned");
-            }
-            return abandon(lost, rescue);
-        }
-    }
-
-    private int abandon(List<Integer> lost, @Nullable VatRescue rescue) {
+        ClusterMap map = charter.map();
+        List<Integer> lost = choose(map);
         if (!lost.isEmpty() && !isSure) {
             System.out.printf(
-                    "This would give up %s for good, with all their vats and sessions%s: %s.%nAdd --yes to do it.%n",
-                    Words.count(lost.size(), "kernel"), rescue == null ? "" : " but those to rescue", lost);
+                    "This would give up %s for good, with all their vats and sessions: %s.%nAdd --yes to do it.%n",
+                    Words.count(lost.size(), "kernel"), lost);
             return ExitCode.USAGE;
         }
         if (!lost.isEmpty()) {
             operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
             System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
         }
-        print(salvage(rescue));
+        print(salvage());
         if (forgetsKeys) {
             try (Client client =
                     Client.connect(operator.cluster.operatorOptions().inRegion(null))) {
@@ -171,11 +136,13 @@ public final class AbandonCommand implements Callable<Integer> {
         return List.copyOf(lost);
     }
 
-    private Salvage.Report salvage(@Nullable VatRescue rescue) {
+    private Salvage.Report salvage() {
         try {
-            var salvage = new Salvage(
-                    operator.client(), new Tools(operator.cluster.operatorOptions()), new SecureRandom().nextLong());
-            return rescue == null ? salvage.run(renews) : salvage.run(renews, rescue);
+            return new Salvage(
+                            operator.client(),
+                            new Tools(operator.cluster.operatorOptions()),
+                            new SecureRandom().nextLong())
+                    .run(renews);
         } catch (BackupException | Failure e) {
             throw new IllegalStateException("the repairs are not finished, so run `vatline abandon` again: "
                     + Labels.printable(String.valueOf(e.getMessage())));

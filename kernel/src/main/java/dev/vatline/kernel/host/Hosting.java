@@ -9,7 +9,6 @@ import dev.vatline.kernel.move.Arriving;
 import dev.vatline.kernel.move.Emptying;
 import dev.vatline.kernel.move.Leaving;
 import dev.vatline.kernel.move.Moving;
-import dev.vatline.kernel.move.RescuedRows;
 import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
 import dev.vatline.kernel.order.Export;
@@ -67,7 +66,6 @@ public final class Hosting {
     public final Decisions decisions;
     public final CycleBreaking cycles;
     public final Moving moving;
-    public final RescuedRows rescuedRows;
     public final Emptying emptying;
     public final VatMeters meters;
     private final Supplier<Stream<Unanswered>> unanswered;
@@ -173,7 +171,6 @@ public final class Hosting {
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
                 protocol.router,
                 vatRows.pageBytes);
-        rescuedRows = new RescuedRows(store, moves, vatRows, continuations, protocol);
         emptying = new Emptying(vats, moves, moving);
     }
 

@@ -31,7 +31,6 @@ public final class Moving {
     private final MoveTables moves;
     private final Leaving leaving;
     private final Arriving arriving;
-    private final Rescuing rescuing;
     private final Router router;
     private final PageTimer pagesIn;
     private final PageTimer pagesOut;
@@ -55,7 +54,6 @@ public final class Moving {
         this.leaving = leaving;
         this.arriving = arriving;
         this.router = router;
-        rescuing = new Rescuing(arriving, turns);
     }
 
     public void setTime(long steadyMillis) {
@@ -122,7 +120,7 @@ public final class Moving {
         }
         moves.leaving.all().forEach(leaving::advance);
         if (wantsPageIn() && pagesIn.take(leaving.nowMillis, pressure)) {
-            moves.arriving.all().stream().filter(this::wantsPage).forEach(arriving::turnPage);
+            moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
         }
         sendChanges();
         boolean hasCut = false;
@@ -165,26 +163,8 @@ public final class Moving {
         }
     }
 
-    /** Returns false, and changes nothing, if it cannot take this step. */
-    public boolean rescue(Repair.Rescue step) {
-        boolean isAccepted = rescuing.accepts(step);
-        if (isAccepted) {
-            rescuing.take(step);
-        }
-        return isAccepted;
-    }
-
-    /** Discards any vat that has been rescued only in part. */
-    public void giveUpRescue() {
-        rescuing.giveUp();
-    }
-
-    private boolean wantsPage(MoveIn move) {
-        return !rescuing.isReceiving(move) && arriving.wantsPage(move);
-    }
-
     private boolean wantsPageIn() {
-        return moves.arriving.all().stream().anyMatch(this::wantsPage);
+        return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
     }
 
     private void sendChanges() {

@@ -233,7 +233,15 @@ public final class RowShipping {
             }
         }
         last.add(rows.read(Key.toBytes(Space.VATS, move.vat, 0)));
-        last.addAll(rows.handOverConnections(move.vat));
+        byte[] sweep = protocol.connections.handOverSweep(move.vat);
+        if (sweep != null) {
+            last.add(new CopiedRow(Key.toBytes(Space.CUT_SWEEPS, move.vat, 0), sweep));
+        }
+        for (long connection : protocol.connections.of(move.vat)) {
+            last.add(new CopiedRow(
+                    Key.toBytes(Space.CONNECTIONS, move.vat, connection),
+                    protocol.connections.handOver(move.vat, (int) connection)));
+        }
         vats.remove(move.vat);
         send(move, new MoveFrame.Cut(move.vat, protocol.homes.timeOf(move.vat, store.timeMillis()), last, version));
     }

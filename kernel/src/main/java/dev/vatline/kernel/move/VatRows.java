@@ -185,21 +185,6 @@ public final class VatRows {
                 key, value != null && value.length > 0 ? value : store.rows().get(key));
     }
 
-    /** The rows of its connections, which go in a vat's cut. */
-    List<CopiedRow> handOverConnections(long vat) {
-        List<CopiedRow> last = new ArrayList<>();
-        byte[] sweep = protocol.connections.handOverSweep(vat);
-        if (sweep != null) {
-            last.add(new CopiedRow(Key.toBytes(Space.CUT_SWEEPS, vat, 0), sweep));
-        }
-        for (long connection : protocol.connections.of(vat)) {
-            last.add(new CopiedRow(
-                    Key.toBytes(Space.CONNECTIONS, vat, connection),
-                    protocol.connections.handOver(vat, (int) connection)));
-        }
-        return last;
-    }
-
     /** Writes or deletes a row of a vat that does not run here. No count changes, since those are copied too. */
     void write(long vat, CopiedRow row, int source) {
         Space space = Space.of(row.key());

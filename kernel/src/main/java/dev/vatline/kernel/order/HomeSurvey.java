@@ -40,10 +40,6 @@ final class HomeSurvey {
         });
     }
 
-    Set<Long> moved() {
-        return homes.keySet();
-    }
-
     boolean hasMovedToSurvivor(long vat) {
         return homes.containsKey(vat);
     }

@@ -72,20 +72,6 @@ public sealed interface Repair {
     record Rewatch(long vat, long promise, long ticket) implements Repair {}
 
     /**
-     * One step in taking a vat from a copy of an abandoned kernel. No survey finds it, and it is alone in its batch.
-     *
-     * @param frame the frame that a move would have. An offer has a cut with only the vat's own row.
-     */
-    record Rescue(long vat, String name, int source, Step step, byte[] frame) implements Repair {
-        /** In order. There can be any number of pages. */
-        public enum Step {
-            OFFER,
-            PAGE,
-            CUT
-        }
-    }
-
-    /**
      * Some repairs, to be made together and once.
      *
      * @param previous the id of the last batch that the kernel had made when it was surveyed, or of the one before this

@@ -52,20 +52,14 @@ public final class Repairing {
         }
     }
 
-    /** Returns false, and changes nothing, if other repairs have been made since the batch's survey.
-     *
-     * @param rescuer takes a step of a rescue, or returns false to refuse its batch
-     */
-    public boolean apply(Repair.Batch batch, Predicate<Repair.Rescue> rescuer) {
+    /** Returns false, and changes nothing, if other repairs have been made since the batch's survey. */
+    public boolean apply(Repair.Batch batch) {
         if (batch.repairs().isEmpty()) {
             return true;
         }
         long last = Objects.requireNonNullElse(lastBatch.peek(0, 0), 0L);
         if (last != batch.previous()) {
             return last == batch.id();
-        }
-        if (batch.repairs().getFirst() instanceof Repair.Rescue rescue && !rescuer.test(rescue)) {
-            return false;
         }
         lastBatch.put(0, 0, batch.id());
         for (Repair repair : batch.repairs()) {
@@ -116,7 +110,6 @@ public final class Repairing {
                     protocol.homes.point(vat, home, Position.NONE);
                 }
             }
-            case Repair.Rescue _ -> {}
             case Repair.Repoint repoint -> protocol.homes.repoint(repoint);
             case Repair.Rewatch(long vat, long promise, long ticket) -> {
                 Entry entry = entryOfVat(vat, promise);

@@ -59,8 +59,6 @@ public final class Survey extends Tally {
      * @param keptEntries the broken promises' entries that must stay for now, each as the repair that a later survey gives
      * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
      * @param hasLostCallers whether one has yet to settle a result whose key a lost session may have kept
-     * @param movedVats the surviving vats that have ever moved
-     * @param untouched the abandoned kernels that no survivor has given up yet
      */
     public record Findings(
             Map<Integer, List<Repair>> repairs,
@@ -69,9 +67,7 @@ public final class Survey extends Tally {
             long strandedReferences,
             List<Repair> keptEntries,
             boolean hasLostRequests,
-            boolean hasLostCallers,
-            Set<Long> movedVats,
-            List<Integer> untouched) {}
+            boolean hasLostCallers) {}
 
     private record Pin(int kernel, long ticket, boolean isTold, Repair.Unpin repair) {
         long[] pack() {
@@ -307,14 +303,7 @@ public final class Survey extends Tally {
                 stranded,
                 keptEntries,
                 !callers.stream().allMatch(vats::hasMovedToSurvivor) || paths.hasLostHostWaiting(),
-                paths.hasLostCallerWaiting(vats),
-                vats.moved(),
-                abandoned.stream().filter(this::isUntouched).sorted().toList());
-    }
-
-    private boolean isUntouched(int gone) {
-        return lastBatches.keySet().stream()
-                .allMatch(id -> links.abandonedBy(id).get(gone) == Stage.WAITING);
+                paths.hasLostCallerWaiting(vats));
     }
 
     @Override

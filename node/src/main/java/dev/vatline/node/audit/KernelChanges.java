@@ -55,7 +55,7 @@ public record KernelChanges(Kernel kernel, String who) {
         return isBroken || kernel.hasJustBroken(order);
     }
 
-    /** Only renewals and rescues are an operator's choice. The other repairs follow from an abandonment, which has its own entry. */
+    /** Only renewals are an operator's choice. The other repairs follow from an abandonment, which has its own entry. */
     public boolean repair(AdminRequest.MakeRepairs order) {
         long renewals = order.batch().repairs().stream()
                 .filter(repair -> repair instanceof Repair.Renew renew && !Names.isSystemVat(renew.holder()))
@@ -63,11 +63,6 @@ public record KernelChanges(Kernel kernel, String who) {
         boolean isRepaired = kernel.repair(order.batch());
         if (isRepaired && renewals > 0) {
             kernel.audit(who, "renew", "kernel " + order.kernel(), Words.count(renewals, "stranded reference"));
-        }
-        for (Repair repair : order.batch().repairs()) {
-            if (isRepaired && repair instanceof Repair.Rescue rescue && rescue.step() == Repair.Rescue.Step.CUT) {
-                kernel.audit(who, "rescue", rescue.name(), "from a copy of kernel " + rescue.source());
-            }
         }
         return isRepaired;
     }

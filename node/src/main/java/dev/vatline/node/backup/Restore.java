@@ -190,11 +190,11 @@ public record Restore(Path folder, Manifest manifest) {
         }
     }
 
-    static boolean isStoppedCopy(Path folder) {
+    private static boolean isStoppedCopy(Path folder) {
         return Files.exists(folder.resolve(BackupFolder.STOPPED_MANIFEST));
     }
 
-    void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {
+    private void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {
         manifest.kernels().get(kernel).readRows(BackupFolder.kernelFile(folder, kernel), action, bytesRead);
     }
 }

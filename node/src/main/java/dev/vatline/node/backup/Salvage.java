@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Frees the surviving kernels from those that the map has abandoned, while they run. It blocks. It can be stopped
@@ -80,53 +81,29 @@ public final class Salvage {
      * @throws BackupException if a kernel did not take part
      */
     public Report run(boolean renews) {
-        return run(renews, new ArrayList<>());
-    }
-
-    /** The same, after a rescue. That takes one more survey, which shows that its vats are nowhere else. */
-    public Report run(boolean renews, VatRescue rescue) {
-        List<String> notes;
-        try (SurveyPages pages = new SurveyPages(SurveyReader.HEAP_BYTES)) {
-            Survey.Findings findings = surveyAtRest(false, pages);
-            Map<Integer, Long> lastBatches = new HashMap<>(findings.lastBatches());
-            notes = rescue.run(map, findings, (kernel, step) -> sendAlone(kernel, step, lastBatches));
-        }
-        return run(renews, notes);
-    }
-
-    private AdminReply sendAlone(int kernel, Repair repair, Map<Integer, Long> lastBatches) {
-        var batch = new Repair.Batch(
-                lastBatches.getOrDefault(kernel, 0L), ids.nextLong(1, Long.MAX_VALUE), List.of(repair), true);
-        AdminReply reply = tools.await(admin.ask(new AdminRequest.MakeRepairs(kernel, map.version(), batch)));
-        if (reply instanceof AdminReply.Done) {
-            lastBatches.put(kernel, batch.id());
-        }
-        return reply;
-    }
-
-    private Report run(boolean renews, List<String> notes) {
+        List<String> notes = List.of();
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
             try (SurveyPages pages = new SurveyPages(SurveyReader.HEAP_BYTES)) {
-                Survey.Findings findings = surveyAtRest(renews, pages);
-                if (surveys == 1 && !map.unrepaired().isEmpty()) {
-                    notes.addAll(tools.relist(heirs()));
-                }
-                repair(findings);
-                tools.repaired(findings);
-                brokenPromises += findings.repairs().values().stream()
-                        .flatMap(List::stream)
-                        .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
-                        .count();
-                if (findings.isLast()) {
-                    notes.addAll(finish(findings));
-                    return new Report(
-                            notes,
-                            surveys,
-                            brokenPromises,
-                            findings.strandedReferences(),
-                            findings.keptEntries().size());
-                }
+            Survey.Findings findings = surveyAtRest(renews, pages);
+            if (surveys == 1 && !map.unrepaired().isEmpty()) {
+                notes = tools.relist(heirs());
+            }
+            repair(findings);
+            tools.repaired(findings);
+            brokenPromises += findings.repairs().values().stream()
+                    .flatMap(List::stream)
+                    .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
+                    .count();
+            if (findings.isLast()) {
+notes = Stream.concat(notes.stream(), finish(findings).stream()).toList();
+                return new Report(
+                        notes,
+                        surveys,
+                        brokenPromises,
+                        findings.strandedReferences(),
+                        findings.keptEntries().size());
+}
             }
         }
         throw new BackupException(

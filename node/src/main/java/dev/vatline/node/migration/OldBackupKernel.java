@@ -1,7 +1,6 @@
 package dev.vatline.node.migration;
 
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.Rescuer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.OfflineRows;
@@ -56,16 +55,6 @@ public final class OldBackupKernel implements AutoCloseable {
             migrator.step();
             rows.flushAbove(MEMORY_BYTES);
         }
-    }
-
-    /** The digest of the jar that each program ran in it. */
-    public Map<String, String> installed() {
-        return new StoredPrograms(group).installed();
-    }
-
-    /** It must have been migrated. */
-    public Rescuer rescuer() {
-        return new Rescuer(group.id(), rows, Settings.DEFAULT);
     }
 
     /** In order. */
