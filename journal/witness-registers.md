@@ -18,7 +18,8 @@ A folder of 0.4.0 takes its id from the node's name, so that a copy from before 
 The keeper then commits, for each kernel that the witness saw, an entry that no log can reach. So the kernel stops wherever it has moved, until an override. Until that commit the witness gets no answer, and keeps its echoes.
 The entry is never echoed, or the right folder could not be put back. A witness that the map has forgotten cannot check in, so whichever node refuses its hello first saves its word, and repeats it in its own check-ins.
 
-All of it is in optional fields, so it needs no cluster version. A witness that still runs 0.4.0 has no receipt, so the first option stays for it, with its holes.
+All of it is in optional fields, so it needs no cluster version. A witness has no receipt if it or its keeper ran 0.4.0, so the first option stays for it, with its holes.
+An independent test found that an upgraded witness with no receipt at first fell between the two rules.
 
 **Cost.** A kernel that the witness saw there needs an override even if it lost nothing, as when it had moved away while that witness was down.
 

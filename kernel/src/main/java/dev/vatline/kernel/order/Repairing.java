@@ -19,7 +19,6 @@ import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */

@@ -2,6 +2,7 @@ package dev.vatline.kernel.stream;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Hashes;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.store.Agenda;
@@ -10,11 +11,9 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.kernel.turn.Surroundings;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.LongPredicate;
 
 /**
@@ -157,8 +156,6 @@ public final class NamedRequests {
 
     /** Two names with one key would only wait for each other. */
     private static long keyOf(NameUse use) {
-        return UUID.nameUUIDFromBytes(use.name().getBytes(StandardCharsets.UTF_8))
-                        .getMostSignificantBits()
-                >>> 2;
+        return use.name().chars().asLongStream().reduce(0, (hash, letter) -> Hashes.ofName(hash + letter)) >>> 2;
     }
 }

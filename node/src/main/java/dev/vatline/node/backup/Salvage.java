@@ -11,7 +11,6 @@ import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -85,25 +84,26 @@ public final class Salvage {
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
             try (SurveyPages pages = new SurveyPages(SurveyReader.HEAP_BYTES)) {
-            Survey.Findings findings = surveyAtRest(renews, pages);
-            if (surveys == 1 && !map.unrepaired().isEmpty()) {
-                notes = tools.relist(heirs());
-            }
-            repair(findings);
-            tools.repaired(findings);
-            brokenPromises += findings.repairs().values().stream()
-                    .flatMap(List::stream)
-                    .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
-                    .count();
-            if (findings.isLast()) {
-notes = Stream.concat(notes.stream(), finish(findings).stream()).toList();
-                return new Report(
-                        notes,
-                        surveys,
-                        brokenPromises,
-                        findings.strandedReferences(),
-                        findings.keptEntries().size());
-}
+                Survey.Findings findings = surveyAtRest(renews, pages);
+                if (surveys == 1 && !map.unrepaired().isEmpty()) {
+                    notes = tools.relist(heirs());
+                }
+                repair(findings);
+                tools.repaired(findings);
+                brokenPromises += findings.repairs().values().stream()
+                        .flatMap(List::stream)
+                        .filter(repair -> repair instanceof Repair.Answer || repair instanceof Repair.Tell)
+                        .count();
+                if (findings.isLast()) {
+                    notes = Stream.concat(notes.stream(), finish(findings).stream())
+                            .toList();
+                    return new Report(
+                            notes,
+                            surveys,
+                            brokenPromises,
+                            findings.strandedReferences(),
+                            findings.keptEntries().size());
+                }
             }
         }
         throw new BackupException(

@@ -176,6 +176,14 @@ public final class MapLeader {
         return strangers.remove(node);
     }
 
+    List<Progress> progressOnItsNode() {
+        return latest.map().liveKernels().stream()
+                .filter(seat -> seat.holders().contains(self.id()))
+                .map(seat -> Objects.requireNonNullElse(
+                        records.progress(seat.kernel()), new Progress(seat.kernel(), Progress.Kind.ECHOED, 0, 0)))
+                .toList();
+    }
+
     /** Stops the kernels of which a witness saw commits that this folder has lost, wherever they are now. Runs {@code then} once that has committed. */
     void stopKernels(List<Progress> echoes, Runnable then) {
         catchUp();

@@ -296,12 +296,14 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
     private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
         // Release 0.4.0 keeps no receipts. But if both the log and the map's file lacked the node, the folder is old.
-        if (checkIn.testimony().isEmpty() && node >= nodesAtStart && keeper.meetsStranger(node)) {
-            keeper.stopKernels(
-                    checkIn.led().stream()
-                            .filter(each -> each.kind() == Progress.Kind.ECHOED)
-                            .toList(),
-                    this::checkIn);
+        boolean hasNoReceipt =
+                checkIn.testimony().map(Testimony::registers).orElse(List.of()).isEmpty();
+        if (hasNoReceipt && node >= nodesAtStart && keeper.meetsStranger(node)) {
+            List<Progress> echoes = checkIn.led().stream()
+                    .filter(each -> each.kind() == Progress.Kind.ECHOED)
+                    .toList();
+            // Nor does it save its echoes.
+            keeper.stopKernels(echoes.isEmpty() ? keeper.progressOnItsNode() : echoes, this::checkIn);
         }
         List<Testimony> forgotten = Stream.concat(
                         checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())

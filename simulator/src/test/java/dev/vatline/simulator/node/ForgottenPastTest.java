@@ -407,6 +407,19 @@ class ForgottenPastTest {
     }
 
     @Test
+    void itAlsoStopsIfTheyHadNoReceiptsFromTheLastRelease() {
+        goBackToBeforeTheClusterGrew();
+        commitOnTheKeeper(40);
+        for (String witness : List.of("east-1", "east-2")) {
+            world.node(witness).disk().storage().disk().delete("witnesses");
+        }
+
+        putBack(Map.of());
+
+        assertNeverServes(0);
+    }
+
+    @Test
     void itAlsoStopsIfItsMapHasChangedMeanwhile() {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
