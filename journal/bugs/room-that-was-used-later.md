@@ -1,17 +1,17 @@
-# Producers that also waited for another promise were cut
+# Producers that also wait for another promise are cut
 
 Found by: a model that read the code.
 
-**How it showed.** 200 steps each waited with `after(room(sink), approval)`. All were given room while nothing was under way. When the approval came they all sent, and the connection was cut.
+**How it shows.** 200 steps each wait with `after(room(sink), approval)`. All are given room while nothing is under way. When the approval comes they all send, and the connection is cut.
 
 **Cause.** Room is true only at the moment when it is given.
 
-**Fix.** A step that waits for all its promises, room among them, has that room checked as it becomes ready. If it is gone, or others wait for it, the kernel puts a new promise of room in the old one's place among those that the step awaits. To the program that looks like room that came later. A race and a timeout never wait again. It needs cluster version 5, since entries and steps carry a mark.
+**It is not fixed.**
 
 | Option | Verdict |
 |---|---|
 | Reserve room when it is given | The batch's size is unknown, and a step whose approval never comes would keep it for ever. |
 | Give no room until the step lacks nothing else | It deadlocks if the other promise depends on the same room. |
-| **Check again** | Chosen. |
+| Have a step that becomes ready wait again if its room is gone | Built in a54326e6, and undone. An independent test showed that a call through the approval then ran before that step, and that an object's steps changed places. A cut is at least loud. |
 
-**Test.** `RoomTest.producersThatAlsoWait*` and `thoseWhoMustWaitForRoomAgain*`.
+**Test.** `RoomTest.producersThatAlsoWait*` is expected to fail.

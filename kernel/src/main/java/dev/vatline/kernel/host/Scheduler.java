@@ -26,7 +26,6 @@ import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
 public record Scheduler(
@@ -170,7 +169,7 @@ public record Scheduler(
         if (Names.kind(name) == Names.Kind.OBJECT) {
             catchUp(vat, name);
         } else {
-            resumeReady(vat, name, Names.NONE, true);
+            resume(vat, name, true);
         }
     }
 
@@ -196,25 +195,12 @@ public record Scheduler(
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
-            resumeReady(vat, ready, promise, !leadsHere);
-        }
-    }
-
-    private void resumeReady(Vat vat, long id, long lastPromise, boolean mayWait) {
-        Continuation step = continuations.peek(vat.id, id);
-        if (step == null
-                || !step.needsRoom
-                || step.missing > 0
-                || !continuations.awaitsRoomAgain(vat.id, id, lastPromise, pacing)) {
-            resume(vat, id, step, mayWait);
+            resume(vat, ready, !leadsHere);
         }
     }
 
     private void resume(Vat vat, long id, boolean mayWait) {
-        resume(vat, id, continuations.peek(vat.id, id), mayWait);
-    }
-
-    private void resume(Vat vat, long id, @Nullable Continuation continuation, boolean mayWait) {
+        Continuation continuation = continuations.peek(vat.id, id);
         if (continuation == null) {
             // A cancelled join may have left a row.
             continuations.drop(vat.id, id);

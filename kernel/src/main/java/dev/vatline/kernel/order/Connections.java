@@ -363,26 +363,10 @@ public final class Connections {
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
-    void awaitRoom(long vat, int connection, Entry promise) {
-        if (connection != Charge.SESSION && store.version() >= Versions.SECOND) {
-            promise.roomOn = connection;
-        }
+    void awaitRoom(long vat, int connection, long promise) {
         Connection row = connections.editOrAdd(vat, connection, Connection::new);
-        waiters.add(row.wantingRoom, promise.handle.name);
+        waiters.add(row.wantingRoom, promise);
         review(vat, connection, row);
-    }
-
-    /** Whether a new wait for room would be the first, and be given it now. */
-    public boolean hasSpareRoom(long vat, int connection) {
-        Connection row = connections.peek(vat, connection);
-        return row == null
-                ? isLinkClear(connection)
-                : !row.isCut && row.wantingRoom.isEmpty() && hasRoom(connection, row);
-    }
-
-    public boolean isPastSoftLimit(long vat, int connection) {
-        Connection row = connections.peek(vat, connection);
-        return row != null && row.undeliveredBytes > caps.softBytes();
     }
 
     /** Resolves a connection's oldest wait for room, and returns its promise. That is {@link Names#NONE} if there is no wait, or no room. */

@@ -38,8 +38,6 @@ public final class Entry {
         OWED
     }
 
-    public static final int NOT_ROOM = -1;
-
     private static final Attention[] ATTENTIONS = Attention.values();
 
     final Handle handle;
@@ -98,9 +96,6 @@ public final class Entry {
 
     /** For the resolver of a step's result: its place's {@link Place#tailCalls}, which stays behind if the vat moves. */
     int tailCalls;
-
-    /** For a vat's own promise of room, from version 5 on: the connection. */
-    public int roomOn = NOT_ROOM;
 
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;
@@ -243,7 +238,7 @@ public final class Entry {
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters().write(out, Waiter::write);
-            out.choice(attention).number(2L * (roomOn - NOT_ROOM) + (isPinned ? 1 : 0));
+            out.choice(attention).flag(isPinned);
         } else {
             out.number(tailCalls);
         }
@@ -271,9 +266,7 @@ public final class Entry {
             entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
             entry.attention = in.choice(ATTENTIONS);
-            int roomAndPin = in.count();
-            entry.roomOn = roomAndPin / 2 + NOT_ROOM;
-            entry.isPinned = roomAndPin % 2 == 1;
+            entry.isPinned = in.flag();
         } else {
             entry.tailCalls = in.count();
         }

@@ -177,11 +177,8 @@ public final class Sending {
 
     /** Makes a promise that resolves when a reference's connection has room. */
     public void awaitRoom(Actor actor, long reference, long promise) {
-        awaitRoom(actor.vat(), actor.connection(homeOf(actor.vat(), reference)), promise);
-    }
-
-    public void awaitRoom(long vat, int connection, long promise) {
-        connections.awaitRoom(vat, connection, makePlace(vat, promise, vat));
+        makePlace(actor.vat(), promise, actor.vat());
+        connections.awaitRoom(actor.vat(), actor.connection(homeOf(actor.vat(), reference)), promise);
     }
 
     /** The kernel that the next send on a reference would go to. */

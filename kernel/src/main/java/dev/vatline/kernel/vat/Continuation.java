@@ -26,7 +26,6 @@ public final class Continuation {
     private static final int HAS_MOVED = 4;
     private static final int SHARES_HOLD = 8;
     private static final int IS_CANCELLED = 16;
-    private static final int NEEDS_ROOM = 32;
 
     public final long object;
     public Value message;
@@ -56,9 +55,6 @@ public final class Continuation {
 
     /** Whether it is what a join has left that was {@linkplain Continuations#cancel cancelled}. */
     boolean isCancelled;
-
-    /** Whether it waits for all its promises, and one of them is of room. See {@link Continuations#awaitsRoomAgain}. */
-    public boolean needsRoom;
 
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     public int connection = NO_CONNECTION;
@@ -121,8 +117,7 @@ public final class Continuation {
                         | (impliesEntry ? IMPLIES_ENTRY : 0)
                         | (hasMoved ? HAS_MOVED : 0)
                         | (sharesHold ? SHARES_HOLD : 0)
-                        | (isCancelled ? IS_CANCELLED : 0)
-                        | (needsRoom ? NEEDS_ROOM : 0))
+                        | (isCancelled ? IS_CANCELLED : 0))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
@@ -138,14 +133,13 @@ public final class Continuation {
         long[] promises = in.names();
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
-        int flags = in.below(2 * NEEDS_ROOM);
+        int flags = in.below(2 * IS_CANCELLED);
         Continuation continuation =
                 new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
         continuation.hasMoved = (flags & HAS_MOVED) != 0;
         continuation.sharesHold = (flags & SHARES_HOLD) != 0;
         continuation.isCancelled = (flags & IS_CANCELLED) != 0;
-        continuation.needsRoom = (flags & NEEDS_ROOM) != 0;
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();

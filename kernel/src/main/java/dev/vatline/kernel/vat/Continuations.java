@@ -20,7 +20,6 @@ import dev.vatline.kernel.store.StepCounts;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Act;
-import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.Arrays;
@@ -84,7 +83,6 @@ public final class Continuations {
         long missing = await.needed();
         for (long promise : promises) {
             Entry entry = clists.use(vat, promise);
-            continuation.needsRoom |= entry.roomOn != Entry.NOT_ROOM && await.needed() == listed.length;
             if (entry.isUnresolved()) {
                 waiters.add(entry.waiters(), new Entry.Waiter(await.id(), times.getOrDefault(promise, 1)));
             } else {
@@ -271,43 +269,6 @@ public final class Continuations {
         Continuation continuation = Objects.requireNonNull(continuations.edit(vat, waiter.continuation()));
         continuation.missing = Math.max(0, continuation.missing - waiter.times());
         return continuation.missing == 0 ? waiter.continuation() : Names.NONE;
-    }
-
-    /**
-     * Has a step that is ready wait for a new promise of room, if others have used its room or asked for some since that was
-     * given. Returns whether it waits.
-     *
-     * <p>A step that has just been given room on one connection only needs its others to be within the soft limit. Otherwise
-     * busy producers could keep it going from one to another for ever.
-     *
-     * @param last the promise that has made it ready, or {@link Names#NONE}
-     */
-    public boolean awaitsRoomAgain(long vat, long id, long last, Pacing pacing) {
-        Continuation step = Objects.requireNonNull(continuations.edit(vat, id));
-        int given = last == Names.NONE ? Entry.NOT_ROOM : clists.use(vat, last).roomOn;
-        for (int index = 0; index < step.promises.length; index++) {
-            Entry old = Objects.requireNonNull(clists.peek(vat, step.promises[index]));
-            int connection = old.roomOn;
-            if (connection == Entry.NOT_ROOM || connection == given || old.outcome() instanceof Outcome.Failure) {
-                continue;
-            }
-            boolean lacksRoom = given != Entry.NOT_ROOM
-                    ? connections.isPastSoftLimit(vat, connection)
-                    : !connections.hasSpareRoom(vat, connection)
-                            || pacing.hasStepsWaitingFor(vat, step.object, connection);
-            if (lacksRoom) {
-                long room = store.fresh(Names.Kind.PROMISE);
-                sending.awaitRoom(vat, connection, room);
-                clists.mention(vat, room);
-                waiters.add(clists.use(vat, room).waiters(), new Entry.Waiter(id, 1));
-                clists.unmention(vat, step.promises[index]);
-                step.promises[index] = room;
-                step.missing = 1;
-                return true;
-            }
-        }
-        step.needsRoom = false;
-        return false;
     }
 
     /** Up to {@code limit} of a vat's saved messages. */
