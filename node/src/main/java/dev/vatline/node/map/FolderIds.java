@@ -49,6 +49,18 @@ final class FolderIds {
         }
     }
 
+    /** As {@link #accept}, without an operator's word. The last folder may then only be unmounted, so it is remembered. */
+    void acceptToo(int node) {
+        recorded(node).ifPresent(last -> leadership.rows().put(formerRow(node, last), new byte[1]));
+        accept(node);
+    }
+
+    /** Whether a node's folder is neither its own nor such a one. */
+    boolean isUnknown(int node) {
+        Long id = shown.get(node);
+        return isNew(node) && (id == null || leadership.rows().get(formerRow(node, id)) == null);
+    }
+
     /** Notes that a node had a folder, whose id went with it. */
     void lose(int node) {
         record(node, LOST);
@@ -69,6 +81,10 @@ final class FolderIds {
     private void record(int node, long id) {
         leadership.rows().put(rowOf(node), new Encoder().number(id).finish());
         leadership.commit(() -> {});
+    }
+
+    private static byte[] formerRow(int node, long id) {
+        return new Encoder().tag(ROWS).number(node).number(id).finish();
     }
 
     private static byte[] rowOf(int node) {

@@ -224,7 +224,7 @@ public final class MapLeader {
         folderIds.show(node, checkIn.folder());
         isCleared |= !mayBeOld || isReminded() || (node == self.id() && servesAllItsKernels(checkIn));
         if (isCleared && folderIds.isNew(node)) {
-            folderIds.accept(node);
+            folderIds.acceptToo(node);
         }
     }
 
@@ -495,7 +495,7 @@ public final class MapLeader {
     private boolean isReminded() {
         return self.map().members().stream()
                 .map(Member::id)
-                .allMatch(node -> node == self.id() || (reporters.contains(node) && !folderIds.isNew(node)));
+                .allMatch(node -> node == self.id() || (reporters.contains(node) && !folderIds.isUnknown(node)));
     }
 
     /** The only keeper's records go back in time together with its own node's kernels, so the other nodes must remind it. */

@@ -327,6 +327,21 @@ class ForgottenPastTest {
     }
 
     @Test
+    void norDoesAVolumeThatWasOnceNotMounted() {
+        startInTheEast(2, 4);
+        world.node("east-1").crash();
+        Map<SimulatedNode, Image> volume = saveDisks(List.of(world.node("east-1")));
+        wipe(List.of(world.node("east-1")));
+        world.run(A_WHILE);
+
+        world.losePower();
+        putBack(volume);
+        world.run(A_WHILE);
+
+        assertThat(serves(0)).isTrue();
+    }
+
+    @Test
     void oneThatIsReplacedDuringAnOutageNeedsOneOverride() {
         startInTheEast(2, 4);
         world.losePower();
