@@ -10,4 +10,4 @@ Found by: a run of 300 nodes on 14 cores.
 
 **Cost.** A stranger that claims to be a node keeps its place for 320 s. Their number is bounded as before.
 
-**Test.** `SlowSurroundingsTest.nodesWhoseHandshakes*`, in the simulator. The 300 real nodes were not run again.
+**Test.** `SlowSurroundingsTest.nodesWhoseHandshakes*`, in the simulator. The 300 real nodes were not run again. Thirty on one core took 245 s to found their cluster, and 243 s with 0.4.0, which shows nothing.

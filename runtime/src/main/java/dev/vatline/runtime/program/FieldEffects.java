@@ -40,6 +40,8 @@ final class FieldEffects {
         FILLER,
         /** A constructor's parameter, or a part of it. */
         GIVEN,
+        /** A constant that is not negative. */
+        COUNTER,
         EMPTY,
         OTHER
     }
@@ -57,6 +59,7 @@ final class FieldEffects {
 
     private static final Set<Source> THE_OBJECT = only(Kind.THE_OBJECT, "");
     private static final Set<Source> GIVEN = only(Kind.GIVEN, "");
+    private static final Set<Source> COUNTER = only(Kind.COUNTER, "");
     private static final Set<Source> EMPTY = only(Kind.EMPTY, "");
     private static final Set<Source> OTHER = only(Kind.OTHER, "");
 
@@ -192,15 +195,25 @@ final class FieldEffects {
             }
             return frames.tailMap(index).keySet().stream()
                     .anyMatch(end -> flow.successors(end).stream()
-                            .anyMatch(start -> start <= index && isEndedByGiven(start, end)));
+                            .anyMatch(start -> start <= index && isEndedByGiven(start, index, end)));
         }
 
-        /** Whether a parameter decides a loop's first way out, which is its condition. */
-        private boolean isEndedByGiven(int start, int end) {
-            return frames.subMap(start, end).keySet().stream()
+        /** Whether a loop's first way out comes before an instruction, and is taken if a parameter is empty. */
+        private boolean isEndedByGiven(int start, int before, int end) {
+            return frames.subMap(start, before).keySet().stream()
                     .filter(index -> flow.successors(index).stream().anyMatch(next -> next > end || next < start))
                     .limit(1)
-                    .anyMatch(exit -> operandsAt(exit).contains(GIVEN));
+                    .anyMatch(exit -> flow.at(exit) instanceof Instruction test
+                            && switch (test.opcode()) {
+                                case IFEQ, IFGE -> operandsAt(exit).contains(GIVEN);
+                                case IF_ICMPGE -> countsUpToGiven(operandsAt(exit));
+                                default -> false;
+                            });
+        }
+
+        private static boolean countsUpToGiven(List<Set<Source>> compared) {
+            return compared.getFirst().containsAll(COUNTER)
+                    && compared.getLast().equals(GIVEN);
         }
 
         private void mayFill(int index, Set<String> facts) {
@@ -242,6 +255,9 @@ final class FieldEffects {
                 }
                 case ArrayLoadInstruction _, TypeCheckInstruction _ -> operands.getFirst();
                 case Instruction measure when isMeasure(measure) && operands.contains(GIVEN) -> GIVEN;
+                case Instruction test when test.opcode() == Opcode.LCMP && countsUpToGiven(operands) -> GIVEN;
+                case ConstantInstruction constant
+                when constant.constantValue() instanceof Number number && number.longValue() >= 0 -> COUNTER;
                 case ConstantInstruction constant when constant.opcode() == Opcode.ACONST_NULL -> EMPTY;
                 case InvokeInstruction call -> {
                     Summary summary = call(call, operands);
@@ -262,7 +278,7 @@ final class FieldEffects {
         }
 
         private static boolean isMeasure(Instruction step) {
-            return Set.of(Opcode.ARRAYLENGTH, Opcode.I2L, Opcode.LCMP).contains(step.opcode());
+            return Set.of(Opcode.ARRAYLENGTH, Opcode.I2L).contains(step.opcode());
         }
 
         private void assign(String field, Set<Source> owner, Set<Source> value, Set<String> facts) {
@@ -279,7 +295,7 @@ final class FieldEffects {
             Set<Source> first = operands.isEmpty() ? OTHER : operands.getFirst();
             boolean isHandedAnything = operands.stream()
                     .flatMap(Set::stream)
-                    .anyMatch(source -> source.kind != Kind.GIVEN && source.kind != Kind.OTHER);
+                    .anyMatch(source -> source.kind != Kind.COUNTER && !DERIVED.contains(source));
             return code.targets(call, method, type, first.equals(THE_OBJECT)).stream()
                     .map(target -> isHandedAnything || isAccessor(target, operands)
                             ? of(target, operands)

@@ -100,6 +100,9 @@ class FirstValuesTest {
             A(long given) { Map.of(1L, given).forEach(n::put); }                         | false
             A(long given) { for (long x : List.of(given)) n.put(1L, x); }                | false
             A(long given) { for (long x : new long[] {given}) n.put(1L, x); }            | false
+            A(List<Long> given) { for (int i = 0; i <= given.size(); i++) n.put(1L, 5L); } | false
+            A(List<Long> given) { for (long i = -1; i < given.size(); i++) n.put(i, 5L); } | false
+            A(List<Long> given) { for (var i = given.iterator(); ; i.next()) { n.put(1L, 5L); if (!i.hasNext()) break; } } | false
             A(String given) { for (String x : given.split(",")) n.put(1L, 5L); }         | false
             A(List<Long> given) { for (int i = 0; i < given.size() + 1; i++) n.put(1L, 5L); } | false
             A(Optional<Map<Long, Long>> given) { given.orElse(Map.of(1L, 5L)).forEach(n::put); } | false
