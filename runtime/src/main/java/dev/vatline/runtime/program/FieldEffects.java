@@ -203,12 +203,11 @@ final class FieldEffects {
             return frames.subMap(start, before).keySet().stream()
                     .filter(index -> flow.successors(index).stream().anyMatch(next -> next > end || next < start))
                     .limit(1)
-                    .anyMatch(exit -> flow.at(exit) instanceof Instruction test
-                            && switch (test.opcode()) {
-                                case IFEQ, IFGE -> operandsAt(exit).contains(GIVEN);
-                                case IF_ICMPGE -> countsUpToGiven(operandsAt(exit));
-                                default -> false;
-                            });
+                    .anyMatch(exit -> switch (flow.at(exit).opcode()) {
+                        case IFEQ, IFGE -> operandsAt(exit).contains(GIVEN);
+                        case IF_ICMPGE -> countsUpToGiven(operandsAt(exit));
+                        default -> false;
+                    });
         }
 
         private static boolean countsUpToGiven(List<Set<Source>> compared) {
