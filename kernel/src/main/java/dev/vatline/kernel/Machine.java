@@ -499,7 +499,10 @@ final class Machine implements Kernel {
             case VAT -> steps = hosting.scheduler.run(task.subject(), budget, slice);
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED, RELAY, REQUEST -> protocol.router.release(task);
-            case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());
+            case ABANDONED_LINK -> {
+                protocol.lostFrames.discardSome((int) task.subject());
+                steps = Costs.SLICE_STEPS;
+            }
             case LOST_POSITIONS, LOST_RELAYS -> protocol.repairing.sweep(task);
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }

@@ -5,6 +5,7 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.Caller;
@@ -132,6 +133,16 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
     void manyCallsThatFollowALostOneAreStranded(int version) {
+        strandFollowers(version, version >= Versions.SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
+    void itStrandsFollowersInShortStepsBeforeTheRaise() {
+        strandFollowers(Versions.FIRST, true);
+    }
+
+    private void strandFollowers(int version, boolean hasBudget) {
         raiseTo(version);
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
@@ -146,7 +157,7 @@ class BacklogsTest {
         script.rig.network.freeze(1, 2, 1_000_000);
         IntStream.range(0, MANY / 500).forEach(_ -> client.ask(ann, "introduce", carol, bob));
         script.rig.clock.runFor(5000);
-        Machine machine = version == Versions.FIRST ? script.rig.machines.get(2) : withinBudget(2);
+        Machine machine = hasBudget ? withinBudget(2) : script.rig.machines.get(2);
         assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -159,6 +170,16 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
     void manyCallsThatWereRelayedToALostKernelAreStrandedThoughTheLeaderChanges(int version) {
+        strandRelayedCalls(version, version >= Versions.SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
+    void itStrandsRelayedCallsInShortStepsBeforeTheRaise() {
+        strandRelayedCalls(Versions.FIRST, true);
+    }
+
+    private void strandRelayedCalls(int version, boolean hasBudget) {
         raiseTo(version);
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
@@ -170,7 +191,7 @@ class BacklogsTest {
         script.rig.network.freeze(2, 1, 1_000_000);
         IntStream.range(0, MANY).forEach(_ -> client.tell(bob, "use"));
         script.rig.clock.runFor(30_000);
-        Machine machine = version == Versions.FIRST ? script.rig.machines.get(2) : withinBudget(2);
+        Machine machine = hasBudget ? withinBudget(2) : script.rig.machines.get(2);
         assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -180,6 +201,31 @@ class BacklogsTest {
 
         assertThat(count(machine, Space.PARKED)).isZero();
         assertThat(count(machine, Space.STRANDED)).isGreaterThanOrEqualTo(MANY);
+    }
+
+    @Test
+    void manySmallBatchesForALostKernelAreDiscardedInShortSteps() {
+        // A small heap would end the step sooner.
+        Script script = new Script(Settings.DEFAULT);
+        Caller client = script.client;
+        long carol = script.vat("carol", 1);
+        long bob = script.vat("bob", 2);
+        script.on("use", play -> play.tell(play.argument(0), "lost"));
+        script.settle();
+        script.rig.network.freeze(2, 1, 100_000_000);
+        IntStream.range(0, MANY).forEach(_ -> client.ask(bob, "use", carol));
+        Machine machine = script.rig.machines.get(2);
+
+        machine.use(kernel -> {
+            long frames = kernel.census().unacknowledgedFrames();
+            kernel.abandon(1, true);
+            // A node gives each step this budget.
+            kernel.work(4096);
+            assertThat(frames - kernel.census().unacknowledgedFrames()).isBetween(1L, (long) BUDGET_ROWS);
+        });
+        script.rig.clock.runFor(60_000);
+
+        assertThat(machine.kernel().census().unacknowledgedFrames()).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
@@ -56,6 +57,22 @@ class LongStepsTest {
     @ValueSource(booleans = {false, true})
     void aCutIsWithinTheLimitOnSeamsThoughManyComeAfterItsVatHasStopped(boolean areItsOwn) {
         script.rig.raiseVersion();
+        cutAfterManySeams(areItsOwn, Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void beforeTheRaiseSuchAVatStillMoves(boolean areItsOwn) {
+        cutAfterManySeams(areItsOwn, Long.MAX_VALUE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 hands over all seams in one step", withExceptions = AssertionError.class)
+    void andItsCutIsWithinTheLimit() {
+        cutAfterManySeams(true, Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
+    }
+
+    private void cutAfterManySeams(boolean areItsOwn, long budgetRows) {
         long ann = script.vat("ann", 1);
         long bob = script.vat("bob", 1);
         offerPromises(ann);
@@ -76,7 +93,7 @@ class LongStepsTest {
 
         // A new leader has none of them in memory.
         source.crash(10);
-        source.crawlWithin(Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
+        source.crawlWithin(budgetRows);
         script.rig.clock.runUntil(
                 "it had left",
                 () -> source.isUp() && !source.kernel().takeDepartures().isEmpty());

@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
@@ -145,6 +146,23 @@ class TurnSizeTest {
     @Test
     void aTurnJustWithinTheLimitIsDeliveredInShortSteps() {
         script.rig.raiseVersion();
+        deliverInShortSteps();
+    }
+
+    @Test
+    @ExpectedToFail(value = "version 4 delivers a turn's calls in one step", withExceptions = AssertionError.class)
+    void soIsItBeforeTheRaise() {
+        deliverInShortSteps();
+    }
+
+    @Test
+    void beforeTheRaiseItIsStillDeliveredWhole() {
+        share("promises", script.vat("owner", 1), 120);
+
+        assertThat(script.seen).hasSize(120);
+    }
+
+    private void deliverInShortSteps() {
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
         prepare("promises", owner);
