@@ -44,6 +44,7 @@ public final class Bench implements Delivery {
     private Value message = Value.EMPTY;
     private boolean continuation;
     private byte[] grant;
+    private boolean namesClasses;
 
     public Bench(Function<Delivery, Turn> programs) {
         this("", programs);
@@ -57,6 +58,12 @@ public final class Bench implements Delivery {
     public static Bench onClassPath() {
         return new Bench(new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader())
                 .programs(Settings.DEFAULT)::run);
+    }
+
+    /** Has its calls say which classes wrote their records, as those of a caller with no interface do. */
+    public Bench namingClasses(boolean names) {
+        namesClasses = names;
+        return this;
     }
 
     /** For making the values that a test sends, and reading those that it gets. */
@@ -75,7 +82,9 @@ public final class Bench implements Delivery {
     }
 
     public Turn call(long target, String method, Object... arguments) {
-        return deliver(target, Values.plainMessage(method, Arrays.asList(arguments), scope));
+        List<Object> all = Arrays.asList(arguments);
+        return deliver(
+                target, namesClasses ? Values.plainMessage(method, all, scope) : Values.message(method, all, scope));
     }
 
     public Turn callAs(Grant client, long host, String method, Object... arguments) {

@@ -88,9 +88,7 @@ class RollingUpgradeIT {
         cluster.killAll();
         assertThat(latestMap(cluster).liveKernels())
                 .hasSizeGreaterThanOrEqualTo(2)
-                .flatMap(seat -> seat.holders().stream()
-                        .flatMap(holder -> formsOfAlarms(cluster.nodes().get(holder), seat.kernel()).stream())
-                        .toList())
+                .flatMap(seat -> formsOfAlarms(cluster, seat))
                 .containsOnly(SECOND_FORM);
         assertThat(old.run("node " + first.configFile()).output()).contains("Run a later release");
     }
@@ -129,12 +127,22 @@ class RollingUpgradeIT {
                 .orElseThrow();
     }
 
+    /** One end of a move that was under way may have no copy. */
+    private static List<Integer> formsOfAlarms(LocalCluster cluster, ClusterMap.Seat seat) {
+        List<LocalNode> copies = seat.holders().stream()
+                .map(cluster.nodes()::get)
+                .filter(node -> DataFolder.peek(node.dataFolder(), storage -> storage.groups().contains(seat.kernel()))
+                        .orElseThrow())
+                .toList();
+        assertThat(copies).as("the holders that have kernel %d", seat.kernel()).isNotEmpty();
+        return copies.stream()
+                .flatMap(node -> formsOfAlarms(node, seat.kernel()).stream())
+                .toList();
+    }
+
     private static List<Integer> formsOfAlarms(LocalNode node, int kernel) {
         return DataFolder.peek(node.dataFolder(), storage -> {
                     List<Integer> forms = new ArrayList<>();
-                    if (!storage.groups().contains(kernel)) {
-                        return forms; // One end of a move that was under way.
-                    }
                     try (OfflineRows rows = new StoppedReplica(storage, kernel).rows()) {
                         Space.ALARMS.forEach(rows, (_, in) -> forms.add(in.tag()));
                     }

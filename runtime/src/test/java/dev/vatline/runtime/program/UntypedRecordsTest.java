@@ -61,7 +61,7 @@ class UntypedRecordsTest {
     private RecordHistory history = RecordHistory.NONE;
     private final Bench bench = new Bench(delivery ->
             new TurnRunner(new TurnScope(delivery).recalling(history::of), program.codeOf("app")).run(_ -> null));
-    private final long object = bench.create("app.A");
+    private final long object = bench.namingClasses(true).create("app.A");
 
     @Test
     void jsonIsReadInTheFormOfItsDate() {
@@ -144,6 +144,14 @@ class UntypedRecordsTest {
     void aRecordThatIsKeptAsAnObjectIsNotMigratedAsAnother() {
         switchAt(100, CENTS);
         bench.ask(object, "keep", new Quote(500));
+
+        assertThatThrownBy(() -> show(bench.ask(object, "kept"))).hasMessageContaining("may be form 1 of Money");
+    }
+
+    @Test
+    void norIsOneWhoseSenderNamedNoClass() {
+        switchAt(100, CENTS);
+        bench.namingClasses(false).ask(object, "keep", new Quote(500));
 
         assertThatThrownBy(() -> show(bench.ask(object, "kept"))).hasMessageContaining("may be form 1 of Money");
     }

@@ -199,9 +199,9 @@ class ClocksTest {
         assertUndisturbed();
     }
 
-    @ParameterizedTest(name = "{0} start, and then {1}")
-    @CsvSource({"east-1 east-2 east-3, east-4", "east-1 west-0 west-1 west-2, west-4"})
-    void aSingleReplicaThatFindsNoPeerWaitsForItsRegionOrMostNodes(String first, String last) {
+    @ParameterizedTest(name = "{0} start, and then {1}. Overridden: {2}")
+    @CsvSource({"east-1 east-2 east-3, east-4, true", "east-1 west-0 west-1 west-2, west-4, true", "east-1 east-2 east-3, east-4, false", "east-1 west-0 west-1 west-2, west-4, false"})
+    void aSingleReplicaThatFindsNoPeerWaitsForItsRegionOrMostNodes(String first, String last, boolean isOverridden) {
         start(World.plan().regions("east", "west").nodesPerRegion(5).replicas(1));
         outage(HOUR.multipliedBy(2));
         world.node("east-0").restart();
@@ -215,7 +215,7 @@ class ClocksTest {
         world.node(last).restart();
         assertThat(world.runUntil(() -> !world.node("east-1").drivers().isEmpty(), Duration.ofSeconds(30)))
                 .isTrue();
-        overrideTheKeepersKernel();
+        endTheWaitOfTheKeepersKernel(isOverridden);
         assertThat(notes()).hasSize(2);
         assertOnTime();
     }
@@ -679,8 +679,8 @@ class ClocksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 30", "3, 30", "3, -30"})
-    void aSingleReplicaThatStartsByAWrongClockKeepsItsKeysAndSessions(int nodes, int days) {
+    @CsvSource({"1, 30, false", "3, 30, false", "3, -30, false", "3, 30, true", "3, -30, true"})
+    void aSingleReplicaThatStartsByAWrongClockKeepsItsKeysAndSessions(int nodes, int days, boolean isOverridden) {
         start(threeNodes().nodesPerRegion(nodes).replicas(1));
         SimulatedClient absent = world.clientProcess(
                 "absent", "east", options -> options.named("absent").onKernel(0));
@@ -695,7 +695,7 @@ class ClocksTest {
             node.restart();
         }
         if (nodes > 1) {
-            overrideTheKeepersKernel();
+            endTheWaitOfTheKeepersKernel(isOverridden);
         }
         client.await(client.once("invoice-2", () -> noter.note("paid again")));
         world.heal();
@@ -806,10 +806,16 @@ class ClocksTest {
     }
 
     /** The only keeper's own kernel also waits for every other node, since its folder may be old. */
-    private void overrideTheKeepersKernel() {
+    private void endTheWaitOfTheKeepersKernel(boolean isOverridden) {
         world.run(Duration.ofSeconds(5));
-        world.await(world.operator("east").ask(new AdminRequest.OverrideGate(0)))
-                .expect(AdminReply.Done.class);
+        assertThat(world.node("east-0").replicas())
+                .anyMatch(replica -> replica.group() == 0 && replica.problem().contains("its folders may be old"));
+        if (isOverridden) {
+            world.await(world.operator("east").ask(new AdminRequest.OverrideGate(0)))
+                    .expect(AdminReply.Done.class);
+        } else {
+            world.nodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::restart);
+        }
     }
 
     private void outage(Duration time) {

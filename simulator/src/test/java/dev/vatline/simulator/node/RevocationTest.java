@@ -118,6 +118,41 @@ class RevocationTest {
     }
 
     @Test
+    void whatItConfirmsOnAFullDiskOutlivesAPowerCut() {
+        world.run(Duration.ofSeconds(5));
+        world.node(stray).fillDisk(true);
+        long version = revoke();
+        world.run(Duration.ofSeconds(5));
+        assertThat(thief.isClosed()).isTrue();
+        assertThat(operator.status().nodesBehind(version)).isEmpty();
+
+        cutOff(_ -> true);
+        world.node(stray).losePower();
+        world.node(stray).restart();
+        world.run(Duration.ofSeconds(5));
+        assertThat(world.node(stray).charter().version()).isGreaterThanOrEqualTo(version);
+        assertThat(Probe.client(world, stray, SECRET).last()).isInstanceOf(FromNode.Refused.class);
+    }
+
+    @Test
+    void itConfirmsNoMapThatHasOutgrownItsRoomOnAFullDisk() {
+        world.node(stray).fillDisk(true);
+        int roomBytes = 5 * world.node(stray).charter().encode().length;
+        for (int i = 0; world.node(keepers.getFirst()).charter().encode().length < roomBytes; i++) {
+            String name = "filler-" + i;
+            operator.amend(new Amendment.Issue(new Token(name, Tokens.digest(name), Grant.everything(name))));
+        }
+        long version = revoke();
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(thief.isClosed()).isTrue();
+        assertThat(operator.status().nodesBehind(version)).containsExactly(stray);
+        world.node(stray).fillDisk(false);
+        world.run(Duration.ofSeconds(5));
+        assertThat(operator.status().nodesBehind(version)).isEmpty();
+    }
+
+    @Test
     void aNodeThatHasLostItsDiskDoesNotTakeTheFirstTokenAgain() {
         thief.send(new ToNode.Administer(1, new AdminRequest.Amend(new Amendment.Revoke("admin")).encode()).encode());
         world.run(Duration.ofSeconds(5));

@@ -79,6 +79,20 @@ class SavedKeysTest {
     }
 
     @Test
+    @ExpectedToFail(value = "version 4 cannot compare the orders, so the retry gets UNKNOWN", withExceptions = AssertionError.class)
+    void soDoesItBeforeTheRaise(@TempDir Path data) throws IOException {
+        SavedFolders.copy("format-2-keys", data);
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
+                        .adopt();
+                Client client = open(cluster)) {
+            Promise<Integer> retry = net(client, true, "ab", "bc");
+            cluster.runUntil(retry::isSettled);
+
+            assertThat(retry.failure()).isEmpty();
+        }
+    }
+
+    @Test
     void aCompletedStageDoesNotHideThatARequestIsAnother(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))

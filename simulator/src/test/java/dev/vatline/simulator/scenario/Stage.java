@@ -211,6 +211,12 @@ final class Stage {
                 world.run(Duration.ofSeconds(3));
                 if (up.size() < world.nodes().size()) {
                     // The director's kernel is beside the map, so it would wait for the stopped node. No actor's does.
+                    assertThat(up)
+                            .flatMap(SimulatedNode::replicas)
+                            .filteredOn(replica -> !replica.problem().isEmpty())
+                            .singleElement()
+                            .matches(replica ->
+                                    replica.group() == 0 && replica.problem().contains("its folders may be old"));
                     world.await(world.operator(DIRECTOR).ask(new AdminRequest.OverrideGate(0)));
                 }
             }
