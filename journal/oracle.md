@@ -140,7 +140,7 @@ set passed at `a4b59b2`, and 101,000 seeds below 105,001 at `1f43c82`.
 |---|---|
 | Cluster | Nodes, regions, one or three replicas, their placement, kernels a node, tiny or usual caches, log segments and checkpoints |
 | Faults | A subset of: jitter, loss, duplication and reordering; resets; partitions, one-way too; frozen routes; pauses; clock jumps; one clock that is wrong by up to years, through elections and restarts; crashes; power loss at a chosen write, with torn writes; blackouts; full and nearly full disks; failed syncs and unlinks; a bad last write; destroyed, old, corrupt and unreadable disks; destroyed regions. Some are aimed at the moment of a vote, an election, a change of members, a handover or a snapshot. Also ended vats, and clients that die and are taken over |
-| Operations | In one run in three, a subset of: adding a node; draining one; clean stops; rebuilding the replicas of a node that is away for a second; a move under partitions; restarts beside a dead node; revoking a client's token; a backup; a survey; a change of placement; moving every vat again and again, which `--moves` adds to every run. One run in thirteen instead loses a region or two, or two nodes of spread kernels, and abandons their kernels |
+| Operations | In one run in three, a subset of: adding a node; draining one; clean stops; rebuilding the replicas of a node that is away for a second; a move under partitions; restarts beside a dead node; revoking a client's token; a backup; a survey; a change of placement; beginning at the oldest cluster version, and raising it among the faults; moving every vat again and again, which `--moves` adds to every run. One run in thirteen instead loses a region or two, or two nodes of spread kernels, and abandons their kernels |
 | Turns | In about one run in four they take time, some of them up to 20 ms and a few up to 8 s. As many runs have a finite processor. Steps then end early, and brief work goes first |
 | Bugs | In about one run in four, one turn in twenty is parked. An operator retries those, and fails the timers that always throw |
 | Limits | One run in four has a soft limit of a few messages. Some of those also have a hard cap that low |

@@ -26,4 +26,14 @@ A later review found more.
 | Long timed runs had links that did not pace | A hop may wait only while its link sends at its full rate. |
 | Confirming the time was free in timed runs | It is free only after a client's call or an idle second, and must take one round trip. That [found a bug](time-lapsed-under-steady-use.md). |
 
-**Test.** `OracleTest.aCut*` and `aReferenceArrivesBroken*`, and `LossReachTest`.
+A third review narrowed three of those again.
+
+| What was excused | Now |
+|---|---|
+| A survivor whose last move had no clear answer counted as lost for the whole run. All objects of a vat that had left, and all answers from them, were excused for good | Every survivor has left by the last repair. The objects that it makes later are excused nothing, and a later call that reaches an older one must get its answer. References to older ones [may still be stranded](../../docs/recovery.md). |
+| Any group was overridden if the cuts had lasted three seconds, or its node had ever restarted | `SecondFailures` goes by the cuts between the group's own nodes. The replica must have restarted within five seconds of the lost one's silence, with no second to ask it. Or a survivor of that group was away for three seconds. A replica that is reopened after an injected error counts as restarted. |
+| Whole clusters' timed runs knew nothing of load, so about one long run in 200 failed by a few milliseconds | The cause was [the cadence of batches](../stretched-batches.md), and not a link's pace. `BusyKernel` allows 5 ms after 400 turns in about a second, and 2 ms after a batch of 16. |
+
+No run mixes two releases. Some begin at the oldest cluster version, and raise it.
+
+**Test.** `OracleTest.aCut*` and `aReferenceArrivesBroken*`, `LossReachTest`, `SecondFailuresTest` and `PunctualityTest.aCallMayWaitOnly*`.

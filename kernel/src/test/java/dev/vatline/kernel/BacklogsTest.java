@@ -5,7 +5,6 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.Caller;
@@ -25,6 +24,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
 class BacklogsTest {

@@ -19,7 +19,8 @@ import java.util.Set;
  * promise, since its calls may then have to follow lost ones.
  *
  * <p>A vat that has {@linkplain Event.Escaped moved away} counts as lost only for what it made, decided or held until then.
- * All its objects are affected, though, since others may still look for the vat where it was.
+ * Until the last repair, others may still look for the vat where it was. So the objects that it makes until then are affected,
+ * and calls to them may be relayed.
  */
 final class LossReach {
     private static final long NEVER = Long.MAX_VALUE;
@@ -36,12 +37,19 @@ final class LossReach {
     private final Map<Ref, List<Facts.Resolution>> resolutions = new HashMap<>();
     private final Set<Ref> affectedForAll = new HashSet<>();
     private final Map<Holding, Long> affectedFrom = new HashMap<>();
+    private final long repairedMillis;
     private boolean hasGrown = true;
 
     /** @param rivals every use of a resolver, since it may not show which of them won */
     LossReach(Facts facts, Event.MayBeLost loss, List<Facts.At<Event.Resolved>> rivals) {
         this.facts = facts;
         this.loss = loss;
+        repairedMillis = facts.history.stream()
+                .flatMap(step -> step.events().stream())
+                .mapToLong(event ->
+                        event instanceof Event.Repaired span && span.untilMillis() == NEVER ? span.fromMillis() : NEVER)
+                .min()
+                .orElse(NEVER);
         facts.history.forEach(step -> spans.add(spanOf(step)));
         facts.resolutions.forEach(this::add);
         rivals.forEach(
@@ -51,7 +59,8 @@ final class LossReach {
             for (Event event : facts.history.get(step).events()) {
                 if (event instanceof Event.Created(Ref ref)) {
                     madeMillis.put(ref, spans.get(step).earliest);
-                    affectForAll(ref, isExposed(vatOf(step), ref.isObject() ? ALWAYS : spans.get(step).earliest));
+                    boolean mayBeMislaid = ref.isObject() && !isAfterRepairs(step);
+                    affectForAll(ref, isExposed(vatOf(step), mayBeMislaid ? ALWAYS : spans.get(step).earliest));
                 }
             }
         }
@@ -106,7 +115,10 @@ final class LossReach {
             sent.arguments().forEach(this::loseResolversIn);
         }
         // The way to an object that has moved may still lead through the kernel that it left.
-        boolean mayBeRelayed = affectedForAll.contains(object);
+        boolean mayBeRelayed = affectedForAll.contains(object)
+                && !(receiver != null
+                        && isAfterRepairs(at.step())
+                        && !isExposed(receiver, spans.get(at.step()).earliest));
         if (receiver != null) {
             for (Ref argument : sent.arguments()) {
                 pass(at.step(), receiver, argument, ALWAYS);
@@ -190,6 +202,12 @@ final class LossReach {
     /** Whether the vat may have been in a lost kernel at this time, or later. */
     private boolean isExposed(String vat, long millis) {
         return loss.vats().contains(vat) && millis <= facts.escapes.getOrDefault(vat, NEVER);
+    }
+
+    /** Whether a survivor took this step once no way led through a lost kernel any more. */
+    private boolean isAfterRepairs(int step) {
+        long millis = spans.get(step).earliest;
+        return millis > repairedMillis && !isExposed(vatOf(step), millis);
     }
 
     /** A history does not show where such a promise's resolver went. */

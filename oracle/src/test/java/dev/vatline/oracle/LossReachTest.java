@@ -193,6 +193,43 @@ class LossReachTest {
         assertThat(broken(escape, at("lost", 60, ask), answer, use)).containsExactly(Rule.EXACTLY_ONCE);
     }
 
+    @Test
+    void afterTheLastRepairItsNewObjectsAreExcusedNothing() {
+        Ref fresh = Ref.object("fresh");
+        Event make = new Event.Created(fresh);
+        Step call = at("bob", 300, sent("m1", fresh));
+
+        assertThat(afterAnEscape(Long.MAX_VALUE, at("bank", 140, make), call)).isEmpty();
+        assertThat(afterAnEscape(400, at("bank", 160, make), call)).isEmpty();
+        assertThat(afterAnEscape(Long.MAX_VALUE, at("bank", 160, make), call)).containsExactly(Rule.EXACTLY_ONCE);
+    }
+
+    @Test
+    void andACallThatThenReachesAnOldOneGetsItsAnswer() {
+        Event call = called("m1", ACCOUNT, P);
+        Step answer = at("bank", 170, got("m1", ACCOUNT), new Event.Returned("m1", new Result.Data("done")));
+
+        assertThat(afterAnEscape(Long.MAX_VALUE, at("bob", 140, call), answer, abandoned(200)))
+                .isEmpty();
+        assertThat(afterAnEscape(Long.MAX_VALUE, at("bob", 160, call), answer, abandoned(200)))
+                .containsExactly(Rule.RIGHT_RESULT);
+    }
+
+    /** The bank left the lost kernel at 50 ms, and the repairs ended at 150 ms. */
+    private static List<Rule> afterAnEscape(long nextLossMillis, Step... steps) {
+        Stream<Step> setting = Stream.of(
+                turn(
+                        "operator",
+                        new Event.MayBeLost(Set.of("bank"), 100, List.of("abandoned")),
+                        new Event.Escaped("bank", 50),
+                        new Event.Repaired(150, nextLossMillis, "is lost")),
+                turn("bank", new Event.Created(ACCOUNT)),
+                turn("bob", new Event.Created(BOB)));
+        return Oracle.check(Stream.concat(setting, Stream.of(steps)).toList()).stream()
+                .map(Violation::rule)
+                .toList();
+    }
+
     private static Step abandoned(long millis) {
         return at("bob", millis, new Event.Told(P, new Result.Failure(Certainty.UNKNOWN, "it was abandoned")));
     }

@@ -32,6 +32,23 @@ class PunctualityTest {
     }
 
     @Test
+    void aCallMayWaitOnlyForItsOwnMachinesBatch() {
+        Step call = new Step("ann", 100, sent("m", ACCOUNT));
+        Step ask = new Step("ann", 0, called("ask", BOB, P));
+        Bursts bursts = new Bursts(Double.POSITIVE_INFINITY);
+        bursts.gathered(0, 90, 5);
+        bursts.gathered(1, 98, 5);
+        assertThat(late(bursts, ask, call, new Step("bank", 141, got("m", ACCOUNT))))
+                .containsExactly("m");
+
+        bursts.gathered(0, 98, 5);
+        assertThat(late(bursts, ask, call, new Step("bank", 143, got("m", ACCOUNT))))
+                .isEmpty();
+        assertThat(late(bursts, ask, call, new Step("bank", 144, got("m", ACCOUNT))))
+                .containsExactly("m");
+    }
+
+    @Test
     void aHolderThatWasToldGoesStraightToTheObject() {
         Step ask = new Step("ann", 0, called("ask", BOB, P));
         Step call = new Step("ann", 100, told(P, ACCOUNT), sent("m", P));
@@ -143,6 +160,10 @@ class PunctualityTest {
     }
 
     private static List<String> late(Step... steps) {
+        return late(new Bursts(Double.POSITIVE_INFINITY), steps);
+    }
+
+    private static List<String> late(Bursts bursts, Step... steps) {
         List<Step> history = new ArrayList<>(List.of(steps));
         history.addFirst(turn("bank", new Event.Created(ACCOUNT)));
         history.addFirst(turn("ann", new Event.Created(ANN)));
@@ -154,7 +175,9 @@ class PunctualityTest {
                 got("ask", BOB),
                 new Event.Returned("ask", new Result.Reference(ACCOUNT))));
         assertThat(Oracle.check(history)).isEmpty();
-        return Punctuality.check(history, Map.of("ann", 0, "cy", 0, "bob", 1, "bank", 2), 40).violations().stream()
+        return Punctuality.check(history, Map.of("ann", 0, "cy", 0, "bob", 1, "bank", 2), 40, bursts)
+                .violations()
+                .stream()
                 .map(violation -> violation.subjects().getFirst())
                 .toList();
     }

@@ -131,7 +131,8 @@ class RollingUpgradeIT {
     private static List<Integer> formsOfAlarms(LocalCluster cluster, ClusterMap.Seat seat) {
         List<LocalNode> copies = seat.holders().stream()
                 .map(cluster.nodes()::get)
-                .filter(node -> DataFolder.peek(node.dataFolder(), storage -> storage.groups().contains(seat.kernel()))
+                .filter(node -> DataFolder.peek(
+                                node.dataFolder(), storage -> storage.groups().contains(seat.kernel()))
                         .orElseThrow())
                 .toList();
         assertThat(copies).as("the holders that have kernel %d", seat.kernel()).isNotEmpty();

@@ -158,6 +158,10 @@ public final class SimulatedNetwork {
         return delayNanos(from, to) + delays.handshakeRoundTrips() * (delayNanos(from, to) + delayNanos(to, from));
     }
 
+    public boolean isBlocked(Host from, Host to) {
+        return passage(from, to) == Passage.BLOCKED;
+    }
+
     Passage passage(Host from, Host to) {
         if (to.isDark()) {
             return Passage.BLOCKED;

@@ -34,5 +34,7 @@ public enum Chore {
     /** Puts most vats in one region and spares it most chance faults, so that its kernels run far ahead on each other. */
     GATHER,
     /** Suspends a node's virtual machine, or steps all clocks ahead in turn, and then asks every vat for the time. */
-    DISTURB_CLOCKS
+    DISTURB_CLOCKS,
+    /** Raises the version of a cluster that began at the oldest one of this release. */
+    RAISE
 }

@@ -13,26 +13,33 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The nodes of one rank in the west and the south, which have two of the three replicas of some spread kernels. */
 final class DoomedPair implements Loss {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-
-    /** A replica that is silent for this long loses its vote. */
-    private static final Duration SILENCE = Duration.ofSeconds(3);
+    private static final Duration GLANCE = Duration.ofMillis(100);
 
     private final World world;
     private final int rank;
     private final SplittableRandom dice;
-    private final Set<String> rebooted = new HashSet<>();
-    private boolean mayHaveCostVotes;
+    private final Map<Integer, SecondFailures> failures = new HashMap<>();
+
+    /** By group, the nodes that had its replicas when the cuts began. */
+    private final Map<Integer, List<String>> holders = new HashMap<>();
+
+    private Set<List<String>> blocked = new HashSet<>();
+    private long observedNanos;
+    private long lostNanos = Long.MAX_VALUE;
 
     DoomedPair(World world, int rank, SplittableRandom dice) {
         this.world = world;
@@ -54,7 +61,14 @@ final class DoomedPair implements Loss {
         CompletableFuture<Host> sender = nextToSendEarly(dice.nextInt(3) > 0 ? this::isDoomed : _ -> true);
         world.runUntil(sender::isDone, PATIENCE);
         Host leader = sender.getNow(hosts(this::isDoomed).getFirst());
-        long cutNanos = world.nowNanos();
+        for (SimulatedNode node : world.nodes()) {
+            node.replicas()
+                    .forEach(replica -> holders.computeIfAbsent(replica.group(), _ -> new ArrayList<>())
+                            .add(node.name()));
+        }
+        holders.keySet().forEach(group -> failures.put(group, new SecondFailures()));
+        observedNanos = world.nowNanos();
+        keepObserving();
         List<Cut> cuts = new ArrayList<>();
         if (dice.nextInt(4) > 0) {
             cuts.add(world.network()
@@ -80,9 +94,10 @@ final class DoomedPair implements Loss {
             // The replica that survives forgets the fates that it knew.
             reboot(world.node("east-" + rank));
         }
-        mayHaveCostVotes = world.nowNanos() - cutNanos >= SILENCE.toNanos();
         world.heal();
         isolate();
+        lostNanos = world.nowNanos();
+        observe();
     }
 
     @Override
@@ -96,28 +111,41 @@ final class DoomedPair implements Loss {
     }
 
     /**
-     * The groups that wait for one of the pair as the manual says they do after a second failure: a replica restarted within
-     * seconds of a cut, or one had lost its vote to a cut when the pair was lost. A new replica only waits along with those.
+     * The groups that wait for one of the pair as the manual says they do after a {@linkplain SecondFailures second failure}
+     * among their own three nodes. A new replica only waits along with those.
      */
     Set<Integer> groupsThatMustWait(AdminReply.Reports reports) {
         Set<Integer> explained = new TreeSet<>();
         Set<Integer> unexplained = new HashSet<>();
         for (NodeReport node : reports.nodes()) {
-            boolean isRebooted =
-                    rebooted.contains(reports.map().node(node.node()).name());
             for (ReplicaReport replica : node.replicas()) {
-                String problem = replica.problem();
-                if (replica.awaited().stream()
-                                .anyMatch(id -> isDoomed(reports.map().node(id).name()))
-                        && !problem.startsWith("it has no data")) {
-                    boolean isExplained = (isRebooted && problem.startsWith("it has restarted"))
-                            || (mayHaveCostVotes && problem.startsWith("an election needs"));
+                List<String> awaited =
+                        replica.awaited().stream().map(reports.map()::nameOf).toList();
+                if (awaited.stream().anyMatch(this::isDoomed)
+                        && !replica.problem().startsWith("it has no data")) {
+                    boolean isExplained = awaited.size() == 1
+                            && mustWait(reports.map().nameOf(node.node()), replica, awaited.getFirst());
                     (isExplained ? explained : unexplained).add(replica.group());
                 }
             }
         }
         explained.removeAll(unexplained);
         return explained;
+    }
+
+    private boolean mustWait(String node, ReplicaReport replica, String lost) {
+        List<String> others = new ArrayList<>(holders.getOrDefault(replica.group(), List.of()));
+        SecondFailures group = failures.get(replica.group());
+        if (group == null || !others.remove(node) || !others.remove(lost)) {
+            return false;
+        }
+        if (replica.problem().startsWith("it has restarted")) {
+            return others.stream().anyMatch(other -> group.mayWaitAtTheGate(node, other, lost));
+        }
+        return replica.problem().startsWith("an election needs")
+                && others.stream()
+                        .anyMatch(other -> group.mayHaveLostItsVote(node, other, lost)
+                                || group.mayHaveLostItsVote(other, node, lost));
     }
 
     private CompletableFuture<Host> nextToSendEarly(Predicate<Host> counts) {
@@ -135,11 +163,38 @@ final class DoomedPair implements Loss {
     }
 
     private void runUpTo(int millis) {
+        observe();
         world.run(Duration.ofMillis(dice.nextInt(1, millis)));
+        observe();
+    }
+
+    private void keepObserving() {
+        observe();
+        if (world.nowNanos() - SecondFailures.DROPPING.toNanos() < lostNanos) {
+            world.after(GLANCE, this::keepObserving);
+        }
+    }
+
+    /** A replica also goes through its gate after one of the run's {@link Mishaps}. */
+    private void observe() {
+        Set<List<String>> were = blocked;
+        Duration length = Duration.ofNanos(world.nowNanos() - observedNanos);
+        failures.values().forEach(group -> group.passed(length, (from, to) -> were.contains(List.of(from, to))));
+        observedNanos = world.nowNanos();
+        blocked = new HashSet<>();
+        for (SimulatedNode node : world.nodes()) {
+            boolean isGone = !node.isUp() || (observedNanos >= lostNanos && isDoomed(node.name()));
+            hosts(to -> isGone || world.network().isBlocked(node.host(), to))
+                    .forEach(to -> blocked.add(List.of(node.name(), to.name())));
+            node.replicas().stream()
+                    .filter(replica -> replica.problem().contains(Mishaps.FAILED_READ))
+                    .flatMap(replica -> Stream.ofNullable(failures.get(replica.group())))
+                    .forEach(group -> group.restarted(node.name()));
+        }
     }
 
     private void reboot(SimulatedNode node) {
-        rebooted.add(node.name());
+        failures.values().forEach(group -> group.restarted(node.name()));
         if (node.isUp()) {
             node.losePower();
             node.restart();

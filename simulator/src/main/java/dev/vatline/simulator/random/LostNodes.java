@@ -100,9 +100,10 @@ final class LostNodes {
 
     /**
      * What the oracle must know, given each vat's {@linkplain VatMover#stays stays}. After any move, a vat's answers go by way of
-     * its birth kernel, so it depends on that one until the repair.
+     * its birth kernel, so it depends on that one until the repair. One that survived had left by then, even if its mover never heard so.
      */
-    List<Event> describe(Map<String, Map<Integer, Long>> stays, Map<String, Integer> births) {
+    List<Event> describe(
+            Map<String, Map<Integer, Long>> stays, Map<String, Integer> births, Map<String, Integer> homes) {
         Map<String, Long> leftMillis = new TreeMap<>();
         births.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
@@ -114,6 +115,11 @@ final class LostNodes {
                 leftMillis.merge(vat, millis, Math::max);
             }
         }));
+        homes.forEach((vat, kernel) -> {
+            if (kernel >= 0 && !world.map().isAbandoned(kernel)) {
+                leftMillis.computeIfPresent(vat, (_, millis) -> Math.min(millis, repairedMillis));
+            }
+        });
         List<Event> events = new ArrayList<>();
         events.add(new Event.MayBeLost(leftMillis.keySet(), firstAskedMillis, CAUSES));
         leftMillis.forEach((vat, millis) -> {

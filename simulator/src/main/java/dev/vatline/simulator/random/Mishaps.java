@@ -22,6 +22,8 @@ import java.util.function.Supplier;
  * nothing, so the oracle is told of none. How deep a stack gets differs from run to run, and decides nothing here.
  */
 final class Mishaps {
+    static final String FAILED_READ = "a turn's read failed";
+
     private static final int TURNS_PER_OVERFLOW = 100;
     private static final int TURNS_PER_ERROR = 20;
     private static final int TURNS_PER_FAILED_READ = 100;
@@ -53,7 +55,7 @@ final class Mishaps {
                 Delivery.class.getClassLoader(), new Class<?>[] {Delivery.class}, (_, method, arguments) -> {
                     if (method.getName().equals(read)) {
                         hasFailed.set(true);
-                        throw new InjectedError("a turn's read failed");
+                        throw new InjectedError(FAILED_READ);
                     }
                     try {
                         return method.invoke(delivery, arguments);

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.examine.Fact;
@@ -14,6 +15,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
@@ -91,7 +93,10 @@ final class Operator {
         }
         if (has(Chore.GO_ON)) {
             world.await(amend(new Amendment.Limit(Landlord.ONE_BOX)));
-            world.await(admin().awaitMap(AdminClient.ELECTION_PATIENCE));
+            List<String> silent = world.await(admin().awaitMap(AdminClient.ELECTION_PATIENCE));
+            if (!silent.isEmpty()) {
+                throw world.failure("with no fault, " + silent + " did not confirm a quota");
+            }
             landlord = new Landlord(
                     world,
                     world.clientProcess("landlord", "east", this::configure).client(),
@@ -138,6 +143,9 @@ final class Operator {
         if (setting.getsZonesLate()) {
             soon(this::giveZones);
             zoned = unfinished.getLast();
+        }
+        if (has(Chore.RAISE)) {
+            soon(() -> amend(new Amendment.Raise(Versions.OF_RELEASE.newest())));
         }
         if (has(Chore.ADD)) {
             soon(() -> add("newcomer", anyFounder()));
@@ -202,6 +210,9 @@ final class Operator {
         }
         unfinished.forEach(world::await);
         awaitHealth();
+        if (has(Chore.RAISE)) {
+            awaitMigration();
+        }
         if (landlord != null) {
             landlord.check();
         }
@@ -309,7 +320,12 @@ final class Operator {
         restart(second);
         world.run(DEAD_FOR);
         for (ReplicaReport replica : second.replicas()) {
-            if (!replica.awaited().isEmpty() && bereaved.contains(replica.group())) {
+            if (bereaved.contains(replica.group())
+                    && replica.problem().startsWith("it has restarted")
+                    && replica.awaited().stream()
+                            .map(second.charter().map()::nameOf)
+                            .toList()
+                            .equals(List.of(dead.name()))) {
                 world.await(admin().ask(new AdminRequest.OverrideGate(replica.group())));
             }
         }
@@ -358,6 +374,18 @@ final class Operator {
         } catch (BackupException failed) {
             world.trace().note(String.valueOf(failed.getMessage()));
         }
+    }
+
+    private void awaitMigration() {
+        for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
+            if (world.await(admin().ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports
+                    && reports.clusterVersion() == Versions.OF_RELEASE.newest()
+                    && new UpgradeProgress(reports).isMigrated()) {
+                return;
+            }
+            world.run(Duration.ofSeconds(1));
+        }
+        throw world.failure("the raise was confirmed, but never reached every node and kernel");
     }
 
     private void awaitHealth() {
@@ -409,13 +437,14 @@ final class Operator {
         return after(dice.nextInt(3000)).thenRun(node::restart);
     }
 
-    /** A drain or a replacement is refused while the wrong nodes seem to be down, and then asked for again. */
+    /** A drain, a replacement or a raise is refused while the wrong nodes seem to be down, and then asked for again. */
     private CompletableFuture<Void> amend(Amendment amendment) {
         world.trace().note("the operator asks for " + amendment);
         return admin().ask(new AdminRequest.Amend(amendment), PATIENCE).thenCompose(reply -> {
             if (reply instanceof AdminReply.Refused
                     && (amendment instanceof Amendment.Drain
                             || amendment instanceof Amendment.Replace
+                            || amendment instanceof Amendment.Raise
                             || amendment instanceof Amendment.Place)) {
                 return after(1000).thenCompose(_ -> amend(amendment));
             }

@@ -7,9 +7,11 @@ import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.oracle.Bursts;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
 import dev.vatline.oracle.Punctuality;
@@ -40,6 +42,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -56,6 +59,10 @@ public final class RandomRun {
     /** Clocks agree within a second, and a reading of one can take three. */
     static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
 
+    /** A link sends its largest grant, of 6 MiB, in four fifths of a round trip. */
+    private static final double LINK_BYTES_PER_MILLI = (6 << 20) / (0.8 * 2 * Setting.TIMED_DELAY.toMillis());
+
+    private final Bursts bursts = new Bursts(LINK_BYTES_PER_MILLI);
     private final Setting setting;
     private final Recorder recorder;
     private final PunctualWitness witness = new PunctualWitness();
@@ -190,7 +197,7 @@ public final class RandomRun {
         operator.finishMoves(homes, stays);
         homes.forEach((vat, kernel) ->
                 stays.computeIfAbsent(vat, _ -> new HashMap<>()).put(kernel, Long.MAX_VALUE));
-        recorder.add(new Step("operator", 0, loss.describe(stays, births)));
+        recorder.add(new Step("operator", 0, loss.describe(stays, births, homes)));
         loss.repairedSpans().forEach(span -> recorder.add(new Step("operator", 0, span)));
         homes.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
@@ -211,11 +218,16 @@ public final class RandomRun {
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
                 .map(world -> new Event.Timed(
                         world.now().toEpochMilli(), isTimeLost.getAsBoolean() ? Long.MAX_VALUE : slack.toMillis()));
+        LongSupplier trueMillis = () -> Optional.ofNullable(started.get())
+                .map(world -> world.now().toEpochMilli())
+                .orElse(0L);
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
-                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), programs, settings, trueTime);
+                    BusyKernel busy = new BusyKernel(id, bursts, trueMillis);
+                    Programs counted = setting.isTimed() ? busy.counting(programs) : programs;
+                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), counted, settings, trueTime);
                     if (setting.isTimed()) {
                         kernel = told(
-                                witness.hearingClients(kernel),
+                                witness.hearingClients(busy.around(kernel)),
                                 "timeWitness",
                                 real -> witness.around((TimeWitness) real));
                     } else if (setting.hasPacketGaps()) {
@@ -273,7 +285,7 @@ public final class RandomRun {
         history = Stream.concat(Stream.of(premises), history.stream()).toList();
         List<Violation> violations = Oracle.check(history);
         if (violations.isEmpty() && setting.isTimed()) {
-            violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis())
+            violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis(), bursts)
                     .violations();
         }
         if (violations.isEmpty()) {

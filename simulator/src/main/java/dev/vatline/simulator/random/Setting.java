@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
@@ -187,7 +188,11 @@ public record Setting(
 
     /** This run, with its vats moving all the time. */
     public Setting withMoves() {
-        Set<Chore> more = EnumSet.of(Chore.MOVE_VATS);
+        return withChore(Chore.MOVE_VATS);
+    }
+
+    Setting withChore(Chore chore) {
+        Set<Chore> more = EnumSet.of(chore);
         more.addAll(chores);
         return new Setting(seed, regions, nodesPerRegion, replicas, vats, clients, faults, more, temperament, false);
     }
@@ -300,6 +305,9 @@ public record Setting(
                 && (!chores.contains(Chore.ABANDON) || losesPairs())
                 && (nodesPerRegion < 3 || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
+        }
+        if (chores.contains(Chore.RAISE)) {
+            plan.clusterVersion(Versions.OF_RELEASE.oldest());
         }
         if (isTimed) {
             plan.delays(TIMED_DELAY, TIMED_DELAY).instantDisks().kernelsPerNode(1);

@@ -200,7 +200,12 @@ class ClocksTest {
     }
 
     @ParameterizedTest(name = "{0} start, and then {1}. Overridden: {2}")
-    @CsvSource({"east-1 east-2 east-3, east-4, true", "east-1 west-0 west-1 west-2, west-4, true", "east-1 east-2 east-3, east-4, false", "east-1 west-0 west-1 west-2, west-4, false"})
+    @CsvSource({
+        "east-1 east-2 east-3, east-4, true",
+        "east-1 west-0 west-1 west-2, west-4, true",
+        "east-1 east-2 east-3, east-4, false",
+        "east-1 west-0 west-1 west-2, west-4, false"
+    })
     void aSingleReplicaThatFindsNoPeerWaitsForItsRegionOrMostNodes(String first, String last, boolean isOverridden) {
         start(World.plan().regions("east", "west").nodesPerRegion(5).replicas(1));
         outage(HOUR.multipliedBy(2));

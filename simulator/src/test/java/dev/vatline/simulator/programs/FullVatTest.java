@@ -429,7 +429,8 @@ class FullVatTest {
     private void limit(String vat, int bytes) {
         world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Limit(new Quota(vat, bytes)))))
                 .expect(AdminReply.Done.class);
-        assertThat(world.await(world.operator("east").awaitMap(Duration.ofSeconds(10)))).isEmpty();
+        assertThat(world.await(world.operator("east").awaitMap(Duration.ofSeconds(10))))
+                .isEmpty();
     }
 
     private static byte[] page(int number) {

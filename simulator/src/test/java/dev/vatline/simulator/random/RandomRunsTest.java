@@ -90,6 +90,19 @@ class RandomRunsTest {
     }
 
     @Test
+    void aBusyKernelMayGatherItsBatch() {
+        assertThat(RandomRun.of(Setting.of(230, OptionalInt.empty()).withPace(50, 100))
+                        .failure())
+                .isNull();
+    }
+
+    @Test
+    void everyPromiseHoldsWhileTheClustersVersionIsRaised() {
+        assertAllPass(
+                30, seed -> Setting.of(seed, OptionalInt.empty()).withMoves().withChore(Chore.RAISE));
+    }
+
+    @Test
     void everyPromiseHoldsOnOneNode() {
         assertAllPass(40, seed -> Setting.of(seed, OptionalInt.of(1)));
     }

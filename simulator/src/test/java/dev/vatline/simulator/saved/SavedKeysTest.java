@@ -79,7 +79,9 @@ class SavedKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "version 4 cannot compare the orders, so the retry gets UNKNOWN", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "version 4 cannot compare the orders, so the retry gets UNKNOWN",
+            withExceptions = AssertionError.class)
     void soDoesItBeforeTheRaise(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))

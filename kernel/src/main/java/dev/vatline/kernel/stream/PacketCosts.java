@@ -1,6 +1,6 @@
 package dev.vatline.kernel.stream;
 
-/** Lets a test's network weigh packets as their link does. */
+/** Lets a simulated network weigh packets as their link does. */
 public final class PacketCosts {
     private PacketCosts() {}
 
