@@ -76,10 +76,22 @@ public final class Feed {
                     .toList());
         }
         // An operator may have broken the earlier one, or abandoned the kernel where it was made.
-        Deferred<List<Entry<T>>> awaited =
-                head.awaited.filter(earlier -> !earlier.promise().isSettled()).orElseGet(CurrentTurn.get()::newPromise);
+        Deferred<List<Entry<T>>> awaited = head.awaited
+                .filter(earlier -> !earlier.promise().isSettled())
+                .map(Feed::bringAlong)
+                .orElseGet(CurrentTurn.get()::newPromise);
         save(feed, new Head<>(after, head.last, Optional.of(awaited)));
         return awaited.promise();
+    }
+
+    /** New reads must not need a kernel that the vat has left. */
+    private static <V> Deferred<V> bringAlong(Deferred<V> earlier) {
+        if (!CurrentTurn.get().isLeftBehind(earlier)) {
+            return earlier;
+        }
+        Deferred<V> here = CurrentTurn.get().newPromise();
+        earlier.resolver().forward(here.promise());
+        return here;
     }
 
     /** An id is compared only with that of the entry with its number, so 53 bits are plenty, and JSON keeps them all. */

@@ -50,6 +50,9 @@ public abstract class CurrentTurn {
 
     public abstract <T extends @Nullable Object> Deferred<T> newPromise();
 
+    /** Whether a promise was made in another kernel than the vat's present one. Its outcome would go by way of that kernel. */
+    public abstract boolean isLeftBehind(Deferred<?> made);
+
     public abstract Directory directory();
 
     public abstract <K, V> Table<K, V> table(Durable<?> owner);

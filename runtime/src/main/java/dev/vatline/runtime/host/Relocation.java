@@ -116,6 +116,9 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
         Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
         shard.vats().put(name, vat);
         hosts.scope().add(new Act.Locate(hosts.nameOf(vat.root())), 0);
+        if (vat.isService()) {
+            var _ = vat.service().describe();
+        }
         return Promise.of(shard.entry(name, vat));
     }
 

@@ -116,6 +116,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public Promise<ServiceInfo> describe() {
+        wakeIfMoved();
         Optional<Head> oldest = Stream.of(ready, running, resting, lingering)
                 .flatMap(heads -> first(heads, 1).stream())
                 .min(Comparator.comparing(Table.Row::key))
@@ -222,6 +223,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private Promise<Void> promiseOfWork() {
+        wakeIfMoved();
         Deferred<Void> awaited = work == null ? newPromise() : work;
         // An operator may have broken the earlier one, or abandoned the kernel where it was made.
         work = awaited.promise().isSettled() ? newPromise() : awaited;
@@ -529,6 +531,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     private void wakeIfWork() {
         if (work != null && hasWork()) {
+            wakeWorkers();
+        }
+    }
+
+    /** The workers ask again, and so no longer wait in a kernel that the service has left. */
+    private void wakeIfMoved() {
+        if (work != null && CurrentTurn.get().isLeftBehind(work)) {
             wakeWorkers();
         }
     }

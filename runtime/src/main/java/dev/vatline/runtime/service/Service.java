@@ -29,6 +29,7 @@ public interface Service extends Remote {
 
     Promise<Void> configure(ServicePolicy policy);
 
+    /** It also lets the service notice a move. A node of release 0.4.0 would not know another method for that. */
     Promise<ServiceInfo> describe();
 
     /** From a {@link Lane}, while the cluster is at version 4. */

@@ -74,6 +74,13 @@ final class TurnServices extends CurrentTurn {
     }
 
     @Override
+    public boolean isLeftBehind(Deferred<?> made) {
+        NameHandle promise = References.handleOf(made.promise());
+        return promise != null
+                && Names.maker(promise.name()) != Names.maker(scope.delivery().fresh(Names.Kind.RECORD));
+    }
+
+    @Override
     public Directory directory() {
         return directories.apply(scope);
     }
