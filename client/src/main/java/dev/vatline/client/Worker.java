@@ -94,6 +94,8 @@ public final class Worker {
 
     private record Taken(Attempt attempt, int callBytes, Loan arguments) {}
 
+    private static final long JOIN_AGAIN_NANOS = 1_000_000_000;
+
     private final Incarnation session;
     private final Loop loop;
     private final Role role;
@@ -142,13 +144,25 @@ public final class Worker {
     static Worker start(Incarnation session, Loop loop, String service, Role role, Attempts attempts) {
         Worker worker = new Worker(session, loop, role, attempts);
         var _ = session.ended.thenAccept(worker::fail);
-        session.onLoop(() -> worker.ask(
-                () -> Promise.of(session.scope.directory().frontDesk().joinService(service)), joined -> {
-                    worker.desk = joined.get();
-                    worker.exchangeIfDue();
-                    worker.beatLater();
-                }));
+        session.onLoop(() -> worker.join(service));
         return worker;
+    }
+
+    private void join(String service) {
+        if (isStopping) {
+            ended.complete(null);
+            return;
+        }
+        ask(() -> Promise.of(session.scope.directory().frontDesk().joinService(service)), joined -> {
+            if (joined.failure().filter(why -> why.type().equals("Abandoned")).isPresent()) {
+                // The name's shard is on its way to another kernel, which will know whether the service survived.
+                loop.schedule(JOIN_AGAIN_NANOS, () -> session.onLoop(() -> join(service)));
+                return;
+            }
+            desk = joined.get();
+            exchangeIfDue();
+            beatLater();
+        });
     }
 
     Worker vouchedForBy(SecondLine line) {

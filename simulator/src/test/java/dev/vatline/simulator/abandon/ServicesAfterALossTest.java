@@ -41,6 +41,35 @@ class ServicesAfterALossTest {
     }
 
     @Test
+    void aWorkerThatStartedDuringTheOutageServesAfterIt() {
+        String name = site.nameInShard(2);
+        Promise<String> result = callNew(name, "west");
+        site.world.settle();
+        site.world.isolate("south");
+        var ended = client.serve(name, Echo.class, Promise::of).ended();
+        site.world.run(Duration.ofSeconds(1));
+        site.abandonTheSouth();
+        site.world.run(Duration.ofSeconds(10));
+
+        assertThat(ended).isNotDone();
+        assertThat(client.await(result)).isEqualTo("early");
+    }
+
+    @Test
+    void aWorkerOfALostServiceEnds() {
+        String name = site.nameInShard(0);
+        var _ = callNew(name, "south");
+        site.world.settle();
+        site.world.isolate("south");
+        var ended = client.serve(name, Echo.class, Promise::of).ended();
+        site.world.run(Duration.ofSeconds(1));
+        site.abandonTheSouth();
+        site.world.run(Duration.ofSeconds(10));
+
+        assertThat(ended).isCompletedExceptionally();
+    }
+
+    @Test
     void aCallThatWasAcceptedInTheLostKernelBeforeAMoveIsNotSaidNotToHaveRun() {
         String name = site.nameInShard(0);
         Promise<String> result = callNew(name, "south");
