@@ -20,6 +20,9 @@ So there is one rule: **an answer follows every request before it, except known 
 
 The client also asks once a request has waited for a minute, or if the decision of its own promise is behind it. That ends the waits in which only the keyed call, or a later one, decides the promise.
 
+An answer can be a promise that the client decides later, directly or through any vat. So a decision counts as an answer if its promise was used before one, or if its resolver is another's.
+It follows only the sends since that answer, which has itself followed the rest. If it followed them all, the retry of a method that calls `once` on a stage, and then calls the result, would wait for itself.
+
 A finished sum can show that a repeat is the same, but not that it is another. So a client that lives sends the ordinary fingerprint afterwards, and the key becomes like any other.
 The session cannot tell a lane from a vat, so a lookup's term has two values, and a key up to 64.
 
@@ -29,6 +32,7 @@ The session cannot tell a lane from a vat, so a lookup's term has two values, an
 |---|---|
 | Send every request at once | A retry that reaches its object sooner than the first attempt could be neither compared nor kept in order. That was the first design. |
 | Let an answer wait for all held work, and fail that after a time | It refuses `payee = hub.choose(picker); once(pay(payee))`, an ordinary program. |
+| Let no call at all pass a held first request | Nearly every held request would go early, which costs three requests each. |
 | Wait a moment before sending early | That program would pay the moment on every call. |
 | Leave an early key without a fingerprint until its client sends one | A worker that is killed under load would get `UNKNOWN` for many true retries. |
 | Tell the caller at once, but give the call out again after a crash | An object that is not published gets no second delivery. |

@@ -113,17 +113,8 @@ final class Draft implements Work {
         return false;
     }
 
-    /** Whether it tells the caller of one of the program's methods the outcome. */
     boolean isAnswer() {
-        for (Step step : steps) {
-            if (step instanceof Answer
-                    || (step instanceof Resolve resolve
-                            && resolve.resolver.own != null
-                            && resolve.resolver.own.isAnswer())) {
-                return true;
-            }
-        }
-        return false;
+        return !steps.isEmpty() && steps.getFirst() instanceof Answer;
     }
 
     /** Whether it is known that its calls will be skipped. */

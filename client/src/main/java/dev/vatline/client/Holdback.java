@@ -5,16 +5,20 @@ import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +31,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An answer follows all the requests before it, whoever sent them. Their promises may need that answer, so it does not wait for
  * those: the session is asked about the keys, and each first request is sent early. A repeat stays, since a crash loses nothing of it.
+ * The same goes for a decision that {@linkplain Answers may complete an answer}.
  */
 final class Holdback {
     /** Something that work can be in line for. */
@@ -55,9 +60,25 @@ final class Holdback {
         ANSWERS
     }
 
+    /**
+     * When a piece of work came.
+     *
+     * @param answer the number of the first {@linkplain Answers answer that it may complete}
+     */
+    private record Arrival(long number, long millis, long answer) {
+        boolean mayCompleteAnswer() {
+            return answer < number;
+        }
+
+        boolean isLongAgo(long nowMillis) {
+            return nowMillis - millis >= LONG_WAIT_MILLIS;
+        }
+    }
+
     /** A piece of work that is held. */
     static final class Waiting {
         private final Work work;
+        private final Arrival arrival;
         private final List<Held> promises;
         private final List<Topic> topics = new ArrayList<>();
         private final List<Waiting> followers = new ArrayList<>();
@@ -65,27 +86,10 @@ final class Holdback {
         /** How many promises and pieces of work it waits for. */
         private int missing;
 
-        Waiting(Work work, List<Held> promises) {
+        private Waiting(Work work, Arrival arrival, List<Held> promises) {
+            this.arrival = arrival;
             this.work = work;
             this.promises = promises;
-        }
-    }
-
-    /** Tells when one piece of work has been the oldest of its kind for a minute. */
-    private static final class Patience {
-        private @Nullable Work oldest;
-        private long dueMillis;
-
-        @SuppressWarnings("ReferenceEquality") // Two pieces of work can be equal.
-        boolean isOver(@Nullable Waiting first, long nowMillis) {
-            Work work = first == null ? null : first.work;
-            boolean isSame = work == oldest;
-            if (isSame && nowMillis < dueMillis) {
-                return false;
-            }
-            oldest = work;
-            dueMillis = nowMillis + LONG_WAIT_MILLIS;
-            return isSame && work != null;
         }
     }
 
@@ -106,13 +110,17 @@ final class Holdback {
     private final Map<Long, Held> awaitedByResolver = new HashMap<>();
 
     /** The requests that wait for promises, and whose keys the session has not been asked about. */
-    private final Set<Draft> unasked = new LinkedHashSet<>();
+    private final SequencedMap<Draft, Arrival> unasked = new LinkedHashMap<>();
 
-    /** Each {@link Work.AfterSends} that is held. */
+    /** Each {@link Work.AfterSends} that is held, and each decision that may complete an answer. */
     private final SequencedSet<Waiting> answers = new LinkedHashSet<>();
 
-    private final Patience ofRequests = new Patience();
-    private final Patience ofAnswers = new Patience();
+    /** What such a decision may have to follow, by its number. */
+    private final NavigableMap<Long, Waiting> sends = new TreeMap<>();
+
+    private final Answers given = new Answers();
+    private long arrivals;
+    private long nextWarningMillis = Long.MIN_VALUE;
     private boolean mustRearrange;
 
     /** Before version 5 a session cannot finish a fingerprint, so an answer passes what is held. */
@@ -130,23 +138,27 @@ final class Holdback {
         };
     }
 
-    void offer(Work work) {
+    void offer(Work work, long nowMillis) {
+        if (work instanceof Draft draft && draft.isAnswer()) {
+            offer(new Work.AfterSends(() -> {}, draft.steps.getFirst().mentions()), nowMillis);
+        }
+        long answer = given.note(work);
+        var arrival = new Arrival(++arrivals, nowMillis, maySendEarly ? answer : Answers.NEVER);
+        if (work instanceof Work.AfterSends || answer != Answers.NEVER) {
+            given.given(arrival.number);
+            askAboutKeys();
+        }
         List<Held> promises = List.of();
         if (work instanceof Draft draft) {
             OwnPromise.noteDecisions(draft);
-            if (!all.isEmpty() && draft.isAnswer()) {
-                offer(new Work.AfterSends(() -> {}));
-            }
             promises = unsettled(draft.awaitable());
             if (draft.once != null && ends.containsKey(new Attempts(draft.once.key()))) {
                 draft.keyUse = KeyUse.OPEN;
             } else if (!promises.isEmpty()) {
-                unasked.add(draft);
+                unasked.put(draft, arrival);
             }
-        } else if (work instanceof Work.AfterSends) {
-            askAboutKeys();
         }
-        arrange(work, promises);
+        arrange(work, arrival, promises);
     }
 
     private static List<Held> unsettled(List<Held> handles) {
@@ -157,7 +169,7 @@ final class Holdback {
 
     private void askAboutKeys() {
         if (maySendEarly) {
-            unasked.forEach(request -> next.accept(new Work.AskKey(request)));
+            unasked.keySet().forEach(request -> next.accept(new Work.AskKey(request)));
             unasked.clear();
         }
     }
@@ -175,19 +187,20 @@ final class Holdback {
         mustRearrange = false;
         for (Waiting waiting : takeAll()) {
             switch (waiting.work) {
-                case Draft draft when draft.keyUse == KeyUse.NONE || draft.refusal != null -> arrange(draft, List.of());
+                case Draft draft
+                when draft.keyUse == KeyUse.NONE || draft.refusal != null -> arrange(draft, waiting.arrival, List.of());
                 case Work.Release(Held released) when released.heldRelease != waiting -> {}
-                default -> arrange(waiting.work, unsettled(waiting.promises));
+                default -> arrange(waiting.work, waiting.arrival, unsettled(waiting.promises));
             }
         }
     }
 
-    private void arrange(Work work, List<Held> promises) {
+    private void arrange(Work work, Arrival arrival, List<Held> promises) {
         if (all.isEmpty() && promises.isEmpty()) {
             passOn(work);
             return;
         }
-        var waiting = new Waiting(work, promises);
+        var waiting = new Waiting(work, arrival, promises);
         all.add(waiting);
         waiting.missing = 1 + promises.size();
         for (Held promise : promises) {
@@ -207,8 +220,15 @@ final class Holdback {
                 if (draft.isAnswer()) {
                     follow(waiting, All.ANSWERS);
                 }
-                if (!draft.isRepeat() && !(draft.steps.getFirst() instanceof Draft.Answer)) {
+                if (!draft.isRepeat() && !draft.isAnswer()) {
                     join(waiting, All.UNSAVED_SENDS);
+                    // A decision that waits only for an answer's sake lets others pass, which those sends may need.
+                    if (waiting.missing > 1 || draft.hasCall()) {
+                        sends.put(arrival.number, waiting);
+                    }
+                }
+                if (arrival.mayCompleteAnswer()) {
+                    answers.add(waiting);
                 }
             }
             case Work.Release(Held released) -> {
@@ -245,7 +265,7 @@ final class Holdback {
     }
 
     private void refuseThoseAhead(Waiting decision, List<Waiting> waiters) {
-        Set<Waiting> ring = ahead(decision);
+        Set<Waiting> ring = ahead(List.of(decision));
         ring.retainAll(new HashSet<>(waiters));
         if (maySendEarly && ring.removeIf(waiting -> !((Draft) waiting.work).isRepeat())) {
             askAboutKeys();
@@ -256,9 +276,9 @@ final class Holdback {
         countDown(refused);
     }
 
-    /** A piece of work, and all that it waits behind. */
-    private Set<Waiting> ahead(Waiting last) {
-        Set<Waiting> ahead = new HashSet<>(List.of(last));
+    /** Some work, and all that it waits behind. */
+    private Set<Waiting> ahead(Collection<Waiting> last) {
+        Set<Waiting> ahead = new HashSet<>(last);
         for (Waiting earlier : all.reversed()) {
             if (earlier.followers.stream().anyMatch(ahead::contains)) {
                 ahead.add(earlier);
@@ -272,22 +292,42 @@ final class Holdback {
      * early, and the repeats that hold up an answer are refused. Returns whether there may be work to pass on.
      */
     boolean endLongWaits(long nowMillis) {
-        boolean hasRequestWaited = ofRequests.isOver(all.isEmpty() ? null : all.getFirst(), nowMillis);
-        if (hasRequestWaited) {
+        if (!all.isEmpty() && all.getFirst().arrival.isLongAgo(nowMillis) && nowMillis >= nextWarningMillis) {
+            nextWarningMillis = nowMillis + LONG_WAIT_MILLIS;
             warn(all.getFirst());
+        }
+        boolean mustAsk = maySendEarly
+                && !unasked.isEmpty()
+                && unasked.firstEntry().getValue().isLongAgo(nowMillis);
+        if (mustAsk) {
             askAboutKeys();
         }
-        if (ofAnswers.isOver(answers.isEmpty() ? null : answers.getFirst(), nowMillis)) {
-            for (Waiting waiting : ahead(answers.getFirst())) {
-                if (waiting.work instanceof Draft draft
-                        && draft.isRepeat()
-                        && !unsettled(waiting.promises).isEmpty()) {
-                    draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
-                    mustRearrange = true;
-                }
+        if (!answers.isEmpty() && answers.getFirst().arrival.isLongAgo(nowMillis)) {
+            refuseRepeatsAheadOfOldAnswers(nowMillis);
+        }
+        return mustAsk || mustRearrange;
+    }
+
+    private void refuseRepeatsAheadOfOldAnswers(long nowMillis) {
+        List<Waiting> overdue = new ArrayList<>();
+        long firstAnswer = Answers.NEVER;
+        for (Waiting waiting : all.reversed()) {
+            Arrival arrival = waiting.arrival;
+            if (arrival.isLongAgo(nowMillis) && answers.contains(waiting)) {
+                overdue.add(waiting);
+                firstAnswer = Math.min(firstAnswer, arrival.answer);
+            } else if (arrival.number > firstAnswer && sends.containsKey(arrival.number)) {
+                overdue.add(waiting);
             }
         }
-        return hasRequestWaited || mustRearrange;
+        for (Waiting waiting : ahead(overdue)) {
+            if (waiting.work instanceof Draft draft
+                    && draft.isRepeat()
+                    && !unsettled(waiting.promises).isEmpty()) {
+                draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
+                mustRearrange = true;
+            }
+        }
     }
 
     private void warn(Waiting first) {
@@ -319,6 +359,7 @@ final class Holdback {
         List<Waiting> taken = List.copyOf(all);
         all.clear();
         answers.clear();
+        sends.clear();
         ends.clear();
         awaited.clear();
         awaitedByResolver.clear();
@@ -433,14 +474,25 @@ final class Holdback {
     private void countDown(List<Waiting> waiters) {
         var remaining = new ArrayDeque<>(waiters);
         for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
-            if (--waiting.missing == 0) {
+            if (--waiting.missing == 0 && !followLastSend(waiting)) {
                 leave(waiting);
                 remaining.addAll(waiting.followers);
             }
         }
     }
 
+    /** Has a decision wait for the last send that is held since its answer. Returns whether there is one. */
+    private boolean followLastSend(Waiting waiting) {
+        var last = sends.lowerEntry(waiting.arrival.number);
+        if (last == null || last.getKey() <= waiting.arrival.answer) {
+            return false;
+        }
+        follow(waiting, last.getValue());
+        return true;
+    }
+
     private void leave(Waiting waiting) {
+        sends.remove(waiting.arrival.number);
         all.remove(waiting);
         answers.remove(waiting);
         for (Topic topic : waiting.topics) {

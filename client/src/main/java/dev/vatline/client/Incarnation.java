@@ -359,11 +359,12 @@ final class Incarnation implements Line.Owner {
     private void pump() {
         ticker.wake();
         holdback.rearrangeIfDue();
+        long nowMillis = environment.loop().steadyMillis();
         for (Work work : scope.intake.take()) {
             if (work instanceof Draft draft && draft.overtakes) {
                 unbound.addFirst(draft);
             } else {
-                holdback.offer(work);
+                holdback.offer(work, nowMillis);
             }
         }
         while (!unbound.isEmpty() && bind(unbound.element())) {
@@ -386,7 +387,7 @@ final class Incarnation implements Line.Owner {
             case Work.Release(Held held) -> scope.holdings.release(held);
             case Work.Drop(Held held) -> scope.holdings.drop(held);
             case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
-            case Work.AfterSends(Runnable task) -> task.run();
+            case Work.AfterSends after -> after.task().run();
             case Work.AskKey(Draft request) -> binder.askAboutKey(request);
             case Work.FinishKey(Draft request) -> binder.finishKey(request);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));

@@ -41,6 +41,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private Runnable interrupt = () -> {};
 
         private volatile boolean hasAnswer;
+        private volatile List<Held> answerMentions = List.of();
 
         Run(WorkerDesk.Job job, Worker.Ending done) {
             this.job = job;
@@ -61,13 +62,14 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         @Override
         public void afterItsRequests(Runnable report) {
             if (hasAnswer) {
-                session.scope.intake.submit(new Work.AfterSends(report));
+                session.scope.intake.submit(new Work.AfterSends(report, answerMentions));
             } else {
                 report.run();
             }
         }
 
         private void report(Outcome outcome, List<Held> references, boolean isFinal) {
+            answerMentions = references;
             hasAnswer = isFinal;
             done.report(outcome, references, isFinal);
             decided.complete(null);

@@ -21,7 +21,9 @@ final class OwnPromise {
     /** Fixed by the first fingerprint, so that one process's attempts agree. The promises of one stage share it. */
     private final AtomicLong identity;
 
-    private boolean isAnswer;
+    /** The first answer since the promise or its resolver was used. It is null until that use. */
+    Answers.@Nullable Next firstAnswer;
+
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
     private @Nullable Orders orders;
@@ -39,15 +41,6 @@ final class OwnPromise {
                     held.own.isResolverUsed = true;
                 }
             }
-            if (step instanceof Draft.Answer(long _, Outcome.Reference _, List<Held> mentions)) {
-                Held result = mentions.getFirst();
-                if (result.own != null
-                        && result.own.decision == null
-                        && result.decided == null
-                        && result.isUnsettled()) {
-                    result.own.isAnswer = true;
-                }
-            }
             // A stage that completes in a keyed block is decided again after it.
             if (step instanceof Draft.Resolve(Held resolver, Outcome outcome, List<Held> mentions)
                     && resolver.own != null
@@ -56,11 +49,6 @@ final class OwnPromise {
                 resolver.own.orders = draft.orders;
             }
         }
-    }
-
-    /** Whether a call was answered with it before it was decided. */
-    boolean isAnswer() {
-        return isAnswer;
     }
 
     /** If the resolver was passed on or used before, only the kernel knows which decision counts. */

@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What the program's threads hand to the loop. It is done in the order in which it was submitted. */
@@ -14,8 +15,8 @@ sealed interface Work
     /** Says that the program has looked at a result's failure. */
     record Seen(Held held) implements Work {}
 
-    /** Runs a task once no earlier request is held back, apart from repeats. An answer waits for this. */
-    record AfterSends(Runnable task) implements Work {}
+    /** Runs a task once no earlier request is held back, apart from repeats. An answer, which has the mentions, waits for this. */
+    record AfterSends(Runnable task, List<Held> mentions) implements Work {}
 
     /** Asks the session about the key of a request that is held back. */
     record AskKey(Draft request) implements Work {}

@@ -164,6 +164,21 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
+    void severalRepeatsShareThatMinute() {
+        Desk found = find("bob");
+        upTo(3).forEach(number -> client.await(client.once("key-" + number, found::another)));
+        Desk never = client.<Desk>newPromise().promise().as(Desk.class);
+        Desk.Listener opener = client.export(Desk.Listener.class, number -> {
+            client.once("key-" + number, never::another).tell(1);
+            return Promise.of(number);
+        });
+        var answers = upTo(3).stream().map(opener::hear).toList();
+
+        assertThat(world.runUntil(answers.getLast()::isSettled, Duration.ofSeconds(65)))
+                .isTrue();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the answer must follow a call that needs the comparison",
             withExceptions = AssertionError.class)

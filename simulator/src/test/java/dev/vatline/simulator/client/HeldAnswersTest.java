@@ -22,6 +22,12 @@ class HeldAnswersTest extends ClientTestBase {
         PUBLISHED
     }
 
+    enum Link {
+        FORWARDED,
+        FORWARDED_LATER,
+        THROUGH_A_VAT
+    }
+
     interface Picker extends Remote {
         Desk pick();
     }
@@ -284,6 +290,46 @@ class HeldAnswersTest extends ClientTestBase {
         world.run(A_WHILE);
 
         assertThat(operator.await(ann.notes())).containsExactly(500L);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itFollowsOneHoweverItDependsOnALaterDecision(Link link) {
+        Promise<Long> answer = call(Kind.PUBLISHED, _ -> {
+            Promise<Long> work = process.promise(stage);
+            Deferred<Long> own = process.newPromise(Long.class);
+            switch (link) {
+                case FORWARDED -> own.resolver().forward(work);
+                case FORWARDED_LATER ->
+                    world.after(Duration.ofSeconds(1), () -> own.resolver().forward(work));
+                case THROUGH_A_VAT -> {
+                    return theirBank.echo(work);
+                }
+            }
+            return own.promise();
+        });
+        world.run(A_WHILE);
+        book("key");
+        stage.complete(7L);
+
+        assertFollowsTheBooking(answer);
+    }
+
+    @Test
+    void retriesMayWaitForStagesThatCompleteAfterTheirAnswers() {
+        List<CompletableFuture<Desk>> payees = new ArrayList<>();
+        Desk.Listener opener = process.export(Desk.Listener.class, number -> {
+            payees.add(new CompletableFuture<>());
+            Desk payee = process.promise(payees.getLast()).as(Desk.class);
+            return process.once("key-" + number, payee::another).echo(Promise.of(number));
+        });
+        for (int attempt = 0; attempt < 2; attempt++) {
+            List<Promise<Long>> answers = List.of(opener.hear(1), opener.hear(2));
+            world.run(A_WHILE);
+            payees.forEach(payee -> payee.complete(theirBank));
+
+            assertThat(answers).map(answer -> process.await(answer, A_WHILE)).containsExactly(1L, 2L);
+        }
     }
 
     @Test
