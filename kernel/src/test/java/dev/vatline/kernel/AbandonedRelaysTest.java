@@ -8,9 +8,12 @@ import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
-import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bob's first call to Cy takes a detour through a kernel that is then abandoned, and is held up beyond it. */
@@ -26,8 +29,7 @@ class AbandonedRelaysTest {
     private final Script script = new Script(Settings.DEFAULT, 7);
     private final Caller client = script.client;
     private final long bob = script.vat("bob", BOBS);
-    private final List<Machine> survivors =
-            script.rig.machines.stream().filter(machine -> machine.id != LOST).toList();
+    private final Set<Integer> lost = new TreeSet<>(Set.of(LOST));
 
     AbandonedRelaysTest() {
         script.on("use", play -> play.tell(play.argument(0), "m " + play.number()));
@@ -170,9 +172,10 @@ class AbandonedRelaysTest {
         assertNothingOvertakes(cy);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aRenewalMendsItsReferenceWhileTheCallIsUnderWay() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRenewalMendsItsReferenceWhileTheCallIsUnderWay(boolean restarts) {
+        script.rig.raiseVersion();
         keepAfterUse(true);
         long cy = cy(RELAY, LOST);
         callByTheOldWay(cy, cy, LOST, RELAY);
@@ -180,10 +183,57 @@ class AbandonedRelaysTest {
 
         client.ask(bob, "use 1", cy);
         script.rig.clock.runFor(HELD_MILLIS);
-        repair(false);
+        if (restarts) {
+            script.rig.machines.get(CYS).crash(10);
+            pause();
+        }
+        assertThat(repair(false)).isTrue();
         pause();
 
         assertThat(script.seen).containsExactly("m 0", "m 1");
+        assertThat(survey(false).repairs()).as("what another run would free").isEmpty();
+    }
+
+    @Test
+    void anotherLossEndsTheWaitOfARenewalAndNothingOvertakes() {
+        long cy = loseAnotherWhileARenewalWaits();
+        client.ask(bob, "use 2", cy);
+        script.rig.clock.runFor(HELD_MILLIS);
+        assertThat(repair(false)).isTrue();
+
+        assertThat(script.seen).startsWith("m 0").endsWith("m 2").isSorted();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the second kernel may have relayed what follows it", withExceptions = AssertionError.class)
+    void aRenewalOutlastsAnotherLoss() {
+        loseAnotherWhileARenewalWaits();
+        script.rig.clock.runFor(HELD_MILLIS);
+        repair(false);
+
+        assertThat(script.seen).containsExactly("m 0", "m 1");
+    }
+
+    private long loseAnotherWhileARenewalWaits() {
+        script.rig.raiseVersion();
+        keepAfterUse(true);
+        long cy = cy(RELAY, LOST);
+        callByTheOldWay(cy, cy, LOST, RELAY);
+        abandonAndRepair(false);
+        client.ask(bob, "use 1", cy);
+        pause();
+        lost.add(SPARE);
+        abandonAndRepair(false);
+        assertThat(script.seen).isEmpty();
+        return cy;
+    }
+
+    private Stream<Machine> survivors() {
+        return script.rig.machines.stream().filter(machine -> !lost.contains(machine.id));
+    }
+
+    private void tellOfLosses(boolean isRepaired) {
+        survivors().forEach(machine -> lost.forEach(id -> machine.use(kernel -> kernel.abandon(id, isRepaired))));
     }
 
     private void keepAfterUse(boolean renewsFirst) {
@@ -238,7 +288,7 @@ class AbandonedRelaysTest {
     }
 
     private void abandon() {
-        survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(LOST, false)));
+        tellOfLosses(false);
         pause();
     }
 
@@ -275,14 +325,14 @@ class AbandonedRelaysTest {
             long last = findings.lastBatches().get(id);
             script.rig.machines.get(id).use(kernel -> kernel.repair(new Repair.Batch(last, last + 1, repairs, false)));
         });
-        survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(LOST, findings.isLast())));
+        tellOfLosses(findings.isLast());
         pause();
         return findings.isLast();
     }
 
     private Survey.Findings survey(boolean renews) {
-        Surveyor surveyor = new Surveyor(Set.of(LOST));
-        survivors.forEach(
+        Surveyor surveyor = new Surveyor(lost);
+        survivors().forEach(
                 machine -> assertThat(surveyor.read(machine.id, machine.rows)).isTrue());
         return surveyor.finish(renews);
     }

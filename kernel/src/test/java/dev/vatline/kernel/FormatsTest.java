@@ -91,6 +91,8 @@ class FormatsTest {
                 new Frame.Count(OBJECT, 0),
                 new Frame.Count(OBJECT, -15),
                 new Frame.Watch(PROMISE, true, WATCHER),
+                new Frame.Renew(OBJECT, 0),
+                new Frame.Renew(OBJECT, 2),
                 new Frame.SpareWatch(PROMISE, POSITION, WATCHER),
                 new Frame.Resolved(VAT, TICKET, ANSWER),
                 new Frame.Resolved(VAT, TICKET, Answer.of(FAILURE)),

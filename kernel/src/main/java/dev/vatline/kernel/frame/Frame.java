@@ -140,8 +140,12 @@ public sealed interface Frame
     /** Tells a frame's sender that it followed a lost one, so that its position must stay in fences. */
     record Stranded(long position) implements Frame {}
 
-    /** Waits for its fence like any other, and passes even if that names a stranded frame. So it gives a clean fence. */
-    record Renew(long target) implements Frame {}
+    /**
+     * Waits for its fence like any other, and passes even if that names a stranded frame. So it gives a clean fence.
+     *
+     * @param losses how many kernels its sender had given up, if it may also wait for the calls that those relayed. Zero before version 5.
+     */
+    record Renew(long target, int losses) implements Frame {}
 
     /** Asks a home which of some promises have retired, for the sake of one of {@code kernel}'s entries. */
     record Inquiry(int kernel, long holder, long promise, long[] promises) implements Frame {}
@@ -187,7 +191,8 @@ public sealed interface Frame
                 out.tag(5).name(splice.target).name(splice.ticket).number(splice.calls);
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
             case Stranded(long position) -> out.tag(16).name(position);
-            case Renew(long target) -> out.tag(17).name(target);
+            case Renew(long target, int losses) when losses == 0 -> out.tag(17).name(target);
+            case Renew(long target, int losses) -> out.tag(34).name(target).number(losses);
             case Inquiry it ->
                 out.tag(24).number(it.kernel).name(it.holder).name(it.promise).names(it.promises);
             case Retired it -> out.tag(25).name(it.holder).name(it.promise).names(it.promises);
@@ -226,7 +231,8 @@ public sealed interface Frame
             case 8 -> Unseen.of(in.name(), in.amount(), in.names());
             case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
             case 16 -> new Stranded(in.name());
-            case 17 -> new Renew(in.name());
+            case 17 -> new Renew(in.name(), 0);
+            case 34 -> new Renew(in.name(), in.below(Names.MAX_KERNELS));
             case 24 -> new Inquiry(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.names());
             case 25 -> new Retired(in.name(), in.name(), in.names());
             case 26 -> new Debit(Charge.read(in), in.below(Names.MAX_KERNELS));

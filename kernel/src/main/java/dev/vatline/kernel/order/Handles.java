@@ -2,6 +2,7 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -157,6 +158,16 @@ public final class Handles {
 
     /** Has an object's handle follow all that it did, but for the frames that are lost or stranded. */
     void renew(Handle handle) {
+        renew(handle, 0);
+    }
+
+    /** The same, but it waits for the calls that lost kernels have relayed. Once they are given up, none of those can follow it. */
+    void renewBehindRelays(Handle handle) {
+        boolean mayWait = !abandonments.isEmpty() && store.version() >= Versions.SECOND && !abandonments.awaitsRepair();
+        renew(handle, mayWait ? abandonments.losses() : 0);
+    }
+
+    private void renew(Handle handle, int losses) {
         if (!abandonments.isEmpty() && Names.kind(handle.name) == Names.Kind.OBJECT) {
             // Turning away from a lost way strands a handle, so that must come first.
             if (exports.isHere(handle.name) && !Names.isHost(handle.name)) {
@@ -164,7 +175,7 @@ public final class Handles {
             } else {
                 steer(handle);
             }
-            handle.fenceAt(emit(handle, Order.FENCED, new Frame.Renew(handle.name)));
+            handle.fenceAt(emit(handle, Order.FENCED, new Frame.Renew(handle.name, losses)));
             handle.weight = handle.wholeWeight();
             handle.refill = Position.NONE;
         }

@@ -204,7 +204,12 @@ public final class Sending {
         Entry direct = entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object) : entry;
         entry.cut = null;
         direct.cut = null;
-        handles.renew(direct.handle);
+        if (Names.isSystemVat(vat)) {
+            // A host works for the repair, so it must not wait for that.
+            handles.renew(direct.handle);
+        } else {
+            handles.renewBehindRelays(direct.handle);
+        }
     }
 
     /** Uses a resolver. Its promise forks the outcome, so what is sent on it follows what the vat has sent on that. */

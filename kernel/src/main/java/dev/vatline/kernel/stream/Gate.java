@@ -388,6 +388,15 @@ public final class Gate {
     /** From now on, strands the frames that follow what an abandoned kernel never delivered. See {@link #releaseAfterLost}. */
     void giveUpOn(int kernel, boolean hasRelays) {
         abandonments.put(kernel, hasRelays ? Abandonments.Stage.RELAYS_LEFT : Abandonments.Stage.GIVEN_UP);
+        int mostLosses = abandonments.losses() - (abandonments.lostRelay().isPresent() ? 1 : 0);
+        obstacles
+                .keys(new Key(relaysOf(mostLosses), 0), new Key(relaysOf(0), 0), Names.MAX_KERNELS)
+                .forEach(renewals -> schedule(Agenda.Kind.POSTPONED, renewals.major()));
+    }
+
+    /** The obstacle of the renewals that were sent after so many losses. No frame has this position. */
+    private long relaysOf(int losses) {
+        return Position.lost(store.kernel()) - losses;
     }
 
     private List<Key> obstaclesFrom(long position) {
@@ -533,6 +542,10 @@ public final class Gate {
             return false;
         }
         if (!abandonments.isEmpty() && mustStrand(envelope)) {
+            if (mayAwaitRelays(envelope)) {
+                park(envelope, link, relaysOf(abandonments.losses()), FOR_LATER);
+                return false;
+            }
             envelope.strand();
         }
         if (obstacles.peek(envelope.position(), FOR_POSITION) != null) {
@@ -546,6 +559,13 @@ public final class Gate {
         boolean renews = MoveFrame.inside(envelope.frame()) instanceof Frame.Renew
                 && abandonments.lostRelay().isEmpty();
         return !renews && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded);
+    }
+
+    /** A kernel that was lost after a renewal was sent may have relayed that, or a frame behind it. It would then wait for itself. */
+    private boolean mayAwaitRelays(Envelope envelope) {
+        return MoveFrame.inside(envelope.frame()) instanceof Frame.Renew renewal
+                && renewal.losses() > 0
+                && renewal.losses() == abandonments.losses();
     }
 
     private boolean waitsForHost(Envelope envelope) {
