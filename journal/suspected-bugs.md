@@ -6,7 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Services | A lane still renews its reference to its queue. That reference leads through the service's last kernel if a node of 0.4.0 moved it, or one of its own calls was at the gate then. If that kernel is lost before the next call, a later call could run without that one. |
+| Services | A lane takes no receipt for a call whose queue is at hand. If that call has thousands of references in its promises' values, it may wait at the gate for memory. If the service then moves, and its last kernel is lost with the call, a later one could run without it. |
 
 ## Could stop, wait or leak
 

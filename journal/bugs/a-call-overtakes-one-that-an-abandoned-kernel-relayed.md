@@ -22,7 +22,7 @@ The first fix let a program's own `renew` overtake the call. But a renewal gives
 | Keep the entries until the first repair | The call can be under way for longer. |
 | Keep them until the last repair | Letting go would fail to mend a reference during every `abandon`, and not one in a thousand. |
 | Ignore `renew` until the last repair | A program that renews and retries on `Stranded` would nearly always fail again. |
-| Have a renewal wait at the gate | If the lost kernel had relayed it, it would wait for itself. |
+| Have a renewal wait at the gate | If the lost kernel had relayed it, it would wait for itself. Those sent after the first repair [now do wait](renewal-was-stranded-behind-a-relay.md). |
 | Put off the first repair until the call has arrived | It may wait for a lost frame, which only that repair gives up. |
 | Have a survey free each entry | One that is let go after the last survey's cut would stay until another `abandon`. |
 | Strand the relayed call instead | After a second relay, nothing in it says that it came through a lost kernel. |

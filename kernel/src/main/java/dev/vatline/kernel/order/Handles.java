@@ -88,6 +88,11 @@ public final class Handles {
         return handle.home == self;
     }
 
+    boolean isAtHand(Handle handle) {
+        return isAtHome(handle)
+                && Arrays.stream(handle.followed()).allMatch(position -> links.isKnownPassed(self, position));
+    }
+
     /** Whether an object's handle is known to follow a frame that is lost or stranded. */
     boolean isStranded(Handle handle) {
         if (abandonments.has(handle.home)) {

@@ -195,6 +195,12 @@ public final class Sending {
         handles.emit(clists.use(vat, object).handle, Handles.Order.ASIDE, new Frame.Count(object, 0));
     }
 
+    /** Whether a call to an object would come to this kernel's gate, and wait there for no other frame. */
+    public boolean isAtHand(long vat, long object) {
+        Entry entry = clists.peek(vat, object);
+        return entry == null || handles.isAtHand(entry.handle);
+    }
+
     public boolean isBroken(long vat, long reference) {
         return packing.cutOf(vat, clists.use(vat, reference)) != null;
     }

@@ -122,6 +122,11 @@ public interface Delivery {
         return object == object();
     }
 
+    /** Whether a call to an object of this turn's vat would need no other kernel, and would follow nothing that is under way. */
+    default boolean isAtHand(long object) {
+        return true;
+    }
+
     /** Whether this is the plain id of a step that still waits, and was saved before its vat sealed its timers. */
     default boolean isUnsealedTimer(long timer) {
         return false;

@@ -636,6 +636,11 @@ public final class Turns {
         }
 
         @Override
+        public boolean isAtHand(long object) {
+            return protocol.sending.isAtHand(vat.id, object);
+        }
+
+        @Override
         public boolean isUnsealedTimer(long timer) {
             TimerSeal seal = timerSeal();
             return seal != null && timer != stepId && seal.isNewerThan(continuations.peek(vat.id, timer));

@@ -99,6 +99,12 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean isAtHand(long object) {
+        requireHeadroom();
+        return read(() -> kernel.isAtHand(object));
+    }
+
+    @Override
     public boolean isInVat(long object) {
         requireHeadroom();
         return read(() -> kernel.isInVat(object));

@@ -158,6 +158,12 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     @Override
+    public Service receipt() {
+        renew(this);
+        return this;
+    }
+
+    @Override
     public void hasBroken(long source) {
         breaking.remove(source);
     }

@@ -2,6 +2,7 @@ package dev.vatline.runtime.service;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Versions;
@@ -10,10 +11,12 @@ import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
+import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.Objects;
 import java.util.UUID;
 
 /** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
@@ -23,6 +26,12 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
 
     /** Has one row once it is broken, since a forwarder's fields are never saved again. */
     private final Table<String, Boolean> broken = table();
+
+    /**
+     * Has one row after a call that needed another kernel on its way to the queue: the {@link Service#receipt}, through which the
+     * next call goes. All of the vat shares the reference to the queue, and a renewal would let that call skip a lost one.
+     */
+    private final Table<String, Service> receipts = table();
 
     Lane(Service service, String lane) {
         this.service = service;
@@ -44,13 +53,25 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
                 || !fitsABatch(message)) {
             return Unattempted.tooLarge();
         }
+        Service receipt = receipts.get("");
+        if (receipt != null && Promise.of(receipt).isSettled()) {
+            if (!Promise.of(receipt).succeeded()) {
+                return Unattempted.behindALoss();
+            }
+            receipts.remove("");
+            receipt = null;
+        }
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
         // An id shows that the version has been raised, which a restored node may have yet to hear.
-        if (id != null || ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
+        if (id != null || receipt != null || ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
             UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
-            service.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+            Service queue = receipt == null ? service : receipt;
+            queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+            if (receipt != null || !isQueueAtHand(scope)) {
+                receipts.put("", queue.receipt());
+            }
         } else {
             service.accept(lane, Packed.of(message, scope), answer.resolver());
         }
@@ -61,7 +82,14 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     public void breakOff() {
         broken.put("", true);
         renew(service);
-        service.hasBroken(ServiceProgram.scope().delivery().object());
+        Service receipt = receipts.get("");
+        Service queue = receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
+        queue.hasBroken(ServiceProgram.scope().delivery().object());
+    }
+
+    private boolean isQueueAtHand(TurnScope scope) {
+        long name = Objects.requireNonNull(References.handleOf(service)).name();
+        return scope.delivery().isAtHand(name);
     }
 
     static boolean fitsABatch(Value message) {

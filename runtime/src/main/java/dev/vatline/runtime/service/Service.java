@@ -38,6 +38,9 @@ public interface Service extends Remote {
     /** From a {@link Lane}, which a refusal breaks. */
     void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer);
 
+    /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
+    Service receipt();
+
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);
 

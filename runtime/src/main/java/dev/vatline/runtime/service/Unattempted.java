@@ -15,6 +15,10 @@ final class Unattempted {
         return failure("ServiceFull", "an earlier call on this reference found the backlog full: ask for a new one");
     }
 
+    static Outcome.Failure behindALoss() {
+        return failure("Stranded", "an earlier call on this reference may have been lost: ask for a new one");
+    }
+
     static Outcome.Failure tooLarge() {
         return failure(
                 "TooLarge",
