@@ -27,6 +27,14 @@ A step that awaits one promise, and cannot read that one, now stops nothing. One
 To let other callers pass, the vat would have to know which calls follow the waiting one. Fences say so, but a sender forgets a position once it has passed the gate, which can be before the step even exists.
 So every call through a promise would have to keep its position open until its turn, also across a move. That was weighed, and not built. Without it two histories look alike to the vat: the later caller looked the object up itself, or got it from the first caller after that one's call had passed the gate. Its call has an empty fence in both, and must wait in the second.
 
+A narrow form was then built, and undone. A call stayed at the gate if it came through a promise that a stalled step, or a step with several promises, awaited in its vat. Its position stayed open, so fences held back just its followers, and the known case passed. But:
+
+- A caller could still stop the object, by sending both calls together. The second passes the gate before the step exists. To cover that, every call on a promise would wait there for its vat's inbox, and so would every call on the result of a `lookup`.
+- A vat whose call waited could move only once, since a move settles when the vat's frames have passed. Any design with open positions must first let a vat move while its last move is unsettled.
+- After two moves and the end of the step's vat, a kernel never became idle. That was not traced.
+
+`WrongPromiseTest` has all three cases.
+
 The random runs found one mistake in the chosen design at once: a step that was first parked with its object, and then alone, kept its object's name, so a retry woke the wrong stall.
 
 **Constructors.** A new constructor could round a result on its way. A record that a class wrote has been through its constructor, and the sender checks that a second run changes nothing. So any change by the reader's is

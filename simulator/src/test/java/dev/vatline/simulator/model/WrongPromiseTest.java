@@ -85,6 +85,17 @@ class WrongPromiseTest {
         }
     }
 
+    interface Payer extends Remote {
+        Promise<Long> pay(Promise<Till> till);
+    }
+
+    static final class SavedPayer extends Durable<Void> implements Payer {
+        @Override
+        public Promise<Long> pay(Promise<Till> till) {
+            return till.as(Till.class).addLater(Promise.of(3L));
+        }
+    }
+
     private final World world = World.plan().regions("east").start();
     private final Client client = world.client("east");
     private final Till till = client.await(
@@ -202,6 +213,58 @@ class WrongPromiseTest {
         client.await(client.end("till"));
         assertThat(catchThrowableOfType(Failure.class, () -> client.await(wrong)))
                 .isNotNull();
+        world.assertTablesEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the call has passed the gate by then", withExceptions = AssertionError.class)
+    void anotherCallerDoesNotWaitIfThatCallCameBeforeTheStepWasMade() {
+        Till same = world.client("east").lookup("till", Till.class);
+        Promise<Long> wrong = promiseOf("one");
+        Promise<Till> other = promiseOf(till);
+        world.run(Duration.ofSeconds(1));
+        var _ = client.together(
+                () -> List.of(till.addAfter(wrong, other), other.as(Till.class).addLater(Promise.of(3L))));
+        world.run(Duration.ofSeconds(1));
+
+        Promise<Long> unrelated = same.addLater(Promise.of(4L));
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(unrelated.isSettled()).isTrue();
+    }
+
+    @Test
+    void aVatWhoseCallFollowsTheParkedStepMovesTwice() {
+        Payer payer = client.await(
+                client.create("payer", Payer.class, Blueprint.of(SavedPayer.class).onKernel(1)));
+        Deferred<Till> other = client.newPromise();
+        var _ = till.addAfter(promiseOf("one"), other.promise());
+        other.resolver().resolve(till);
+        world.run(Duration.ofSeconds(1));
+        Promise<Long> paid = payer.pay(other.promise());
+        world.run(Duration.ofSeconds(1));
+
+        for (int kernel : List.of(2, 1)) {
+            client.await(
+                    client.frontDesk().move(Move.to("payer", kernel, Move.Authority.FORCED)), Duration.ofMinutes(5));
+        }
+
+        decideAll(Decide.Action.FAIL);
+        assertThat(client.await(paid)).isEqualTo(3);
+    }
+
+    @Test
+    void theVatOfAParkedStepMovesTwiceAndEndsThoughACallFollowsThatStep() {
+        Deferred<Till> other = client.newPromise();
+        var _ = till.addAfter(promiseOf("one"), other.promise());
+        var _ = other.promise().as(Till.class).addLater(promiseOf(3));
+        world.run(Duration.ofSeconds(1));
+        other.resolver().resolve(till);
+        world.run(Duration.ofSeconds(1));
+        for (int kernel : List.of(1, 2)) {
+            client.await(client.frontDesk().move(Move.to("till", kernel, Move.Authority.FORCED)));
+        }
+        client.await(client.end("till"));
         world.assertTablesEmpty();
     }
 
