@@ -195,6 +195,25 @@ class AbandonedRelaysTest {
     }
 
     @Test
+    void theRenewalsOfSeveralVatsWaitTogether() {
+        script.rig.raiseVersion();
+        keepAfterUse(true);
+        long cy = cy(RELAY, LOST);
+        long dan = script.vat("dan", BOBS);
+        script.rig.network.freeze(0, BOBS, 4_000);
+        client.tell(dan, "use 0", cy);
+        callByTheOldWay(cy, cy, LOST, RELAY);
+        abandonAndRepair(false);
+
+        client.ask(bob, "use 1", cy);
+        client.ask(dan, "use 1", cy);
+        script.rig.clock.runFor(HELD_MILLIS);
+
+        assertThat(repair(false)).isTrue();
+        assertThat(script.seen).containsExactly("m 0", "m 0", "m 1", "m 1");
+    }
+
+    @Test
     void anotherLossEndsTheWaitOfARenewalAndNothingOvertakes() {
         long cy = loseAnotherWhileARenewalWaits();
         client.ask(bob, "use 2", cy);
@@ -332,8 +351,9 @@ class AbandonedRelaysTest {
 
     private Survey.Findings survey(boolean renews) {
         Surveyor surveyor = new Surveyor(lost);
-        survivors().forEach(
-                machine -> assertThat(surveyor.read(machine.id, machine.rows)).isTrue());
+        survivors()
+                .forEach(machine ->
+                        assertThat(surveyor.read(machine.id, machine.rows)).isTrue());
         return surveyor.finish(renews);
     }
 

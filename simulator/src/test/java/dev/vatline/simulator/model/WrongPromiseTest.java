@@ -235,8 +235,8 @@ class WrongPromiseTest {
 
     @Test
     void aVatWhoseCallFollowsTheParkedStepMovesTwice() {
-        Payer payer = client.await(
-                client.create("payer", Payer.class, Blueprint.of(SavedPayer.class).onKernel(1)));
+        Payer payer = client.await(client.create(
+                "payer", Payer.class, Blueprint.of(SavedPayer.class).onKernel(1)));
         Deferred<Till> other = client.newPromise();
         var _ = till.addAfter(promiseOf("one"), other.promise());
         other.resolver().resolve(till);
