@@ -21,6 +21,8 @@ The entry is never echoed, or the right folder could not be put back. A witness 
 All of it is in optional fields, so it needs no cluster version. A witness has no receipt if it or its keeper ran 0.4.0, so the first option stays for it, with its holes.
 An independent test found that an upgraded witness with no receipt at first fell between the two rules.
 
+A keeper that was drained has no witness that would dial it. So the only keeper [calls on removed nodes](bugs/drained-keeper-served-its-old-folder.md).
+
 **Cost.** A kernel that the witness saw there needs an override even if it lost nothing, as when it had moved away while that witness was down.
 
 **Tests.** `ForgottenPastTest`, from `suchAFolderStops*` to `aPowerCutAsTheClusterGrowsStopsNothing`.

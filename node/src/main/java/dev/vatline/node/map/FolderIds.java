@@ -51,7 +51,16 @@ final class FolderIds {
 
     /** As {@link #accept}, without an operator's word. The last folder may then only be unmounted, so it is remembered. */
     void acceptToo(int node) {
-        recorded(node).ifPresent(last -> leadership.rows().put(formerRow(node, last), new byte[1]));
+        Long id = shown.get(node);
+        if (id == null) {
+            return;
+        }
+        if (isUnknown(node)) {
+            recorded(node).ifPresent(last -> leadership.rows().put(formerRow(node, last), new byte[1]));
+        } else {
+            // The volume is back. What lies beneath it sees no more commits, and must not vouch for any.
+            leadership.rows().delete(formerRow(node, id));
+        }
         accept(node);
     }
 

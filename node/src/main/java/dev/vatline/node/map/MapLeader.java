@@ -23,6 +23,7 @@ import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.migration.Migrations;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
+import dev.vatline.node.peer.Testimony;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,9 +178,19 @@ public final class MapLeader {
         return strangers.remove(node);
     }
 
-    List<Progress> progressOnItsNode() {
+    /** The kernels that a forgotten witness puts in doubt. One of 0.4.0 saves no echoes, and a former keeper has none. */
+    List<Progress> doubtedBy(List<Progress> echoes) {
+        return echoes.isEmpty() ? progressOf(seat -> seat.holders().contains(self.id())) : echoes;
+    }
+
+    /** A removed keeper's whole map is a false one. */
+    List<Progress> doubtedBy(Testimony said) {
+        return said.isDismissal() ? progressOf(_ -> true) : doubtedBy(said.echoes());
+    }
+
+    private List<Progress> progressOf(Predicate<Seat> isWanted) {
         return latest.map().liveKernels().stream()
-                .filter(seat -> seat.holders().contains(self.id()))
+                .filter(isWanted)
                 .map(seat -> Objects.requireNonNullElse(
                         records.progress(seat.kernel()), new Progress(seat.kernel(), Progress.Kind.ECHOED, 0, 0)))
                 .toList();

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
     private static final long ALONE_AFTER_MILLIS = 60_000;
+    private static final long DISMISS_EVERY_MILLIS = 5_000;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
@@ -106,6 +108,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private boolean isMeasuring;
     private boolean hasRoomyFile;
     private int unansweredCheckIns;
+    private int lastDismissed = -1;
+    private long dismissAgainMillis = Long.MIN_VALUE;
     private long heardMillis;
     private long keepersTerm;
     private long sweptVersion;
@@ -297,20 +301,19 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private boolean hearWitnesses(int node, PeerMessage.CheckIn checkIn, MapLeader keeper) {
         // Release 0.4.0 keeps no receipts. But if both the log and the map's file lacked the node, the folder is old.
         boolean hasNoReceipt =
-                checkIn.testimony().map(Testimony::registers).orElse(List.of()).isEmpty();
+                checkIn.testimony().filter(register::hasGivenReceipt).isEmpty();
         if (hasNoReceipt && node >= nodesAtStart && keeper.meetsStranger(node)) {
             List<Progress> echoes = checkIn.led().stream()
                     .filter(each -> each.kind() == Progress.Kind.ECHOED)
                     .toList();
-            // Nor does it save its echoes.
-            keeper.stopKernels(echoes.isEmpty() ? keeper.progressOnItsNode() : echoes, this::checkIn);
+            keeper.stopKernels(keeper.doubtedBy(echoes), this::checkIn);
         }
         List<Testimony> forgotten = Stream.concat(
                         checkIn.testimony().stream(), checkIn.hearsay().orElse(List.of()).stream())
                 .filter(register::hasForgotten)
                 .toList();
         for (Testimony said : forgotten) {
-            keeper.stopKernels(said.echoes(), () -> {
+            keeper.stopKernels(keeper.doubtedBy(said), () -> {
                 register.add(said);
                 checkIn();
             });
@@ -455,8 +458,29 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             unansweredCheckIns++;
             folder.saveIfNew();
             lostRaise.askIfDue(loop.steadyMillis(), listener::raise);
+            dismissNext();
             measureAndCheckIn();
         }
+    }
+
+    /** A former keeper's old folder may name no node to ask, so the only keeper calls on the removed nodes in turn. */
+    private void dismissNext() {
+        if (listener.mapLeader() == null || loop.steadyMillis() < dismissAgainMillis) {
+            return;
+        }
+        dismissAgainMillis = loop.steadyMillis() + DISMISS_EVERY_MILLIS;
+        register.testify(List.of()).ifPresent(word -> {
+            var taken = self.map().members().stream()
+                    .map(ClusterMap.Member::address)
+                    .collect(Collectors.toSet());
+            List<ClusterMap.Member> removed = self.map().nodes().stream()
+                    .filter(node -> node.standing() == ClusterMap.Standing.REMOVED && !taken.contains(node.address()))
+                    .toList();
+            if (!removed.isEmpty()) {
+                lastDismissed = (lastDismissed + 1) % removed.size();
+                channels.dismiss(removed.get(lastDismissed), word.asDismissal());
+            }
+        });
     }
 
     /** A loop that is held up must not make the whole node look dead, so the next check-in goes with the old report. */

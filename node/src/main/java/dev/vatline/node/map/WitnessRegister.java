@@ -71,7 +71,12 @@ final class WitnessRegister {
 
     /** Whether a witness proves that this folder has gone back to before it joined. */
     boolean hasForgotten(Testimony said) {
-        return said.node() >= firstNodes && said.registers().contains(id) && !witnesses.contains(said.witness());
+        return (said.isDismissal() || (said.node() >= firstNodes && hasGivenReceipt(said)))
+                && !witnesses.contains(said.witness());
+    }
+
+    boolean hasGivenReceipt(Testimony said) {
+        return said.registers().contains(id);
     }
 
     void add(Testimony said) {

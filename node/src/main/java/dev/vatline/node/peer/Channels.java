@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -234,6 +235,14 @@ public final class Channels {
         }
     }
 
+    /** Tells a node that it has been removed, if it runs. */
+    public void dismiss(Member removed, Testimony word) {
+        Connection connection = dialer.dial(
+                removed.address(), Lane.LINKS.precedence, loop, new Dismissal(removed.name(), self.charter()));
+        connection.send(hello(removed, Lane.LINKS, Optional.of(word)).encode());
+        loop.schedule(2 * Connection.USUAL_HANDSHAKE_MILLIS * 1_000_000, connection::close);
+    }
+
     public void stop() {
         isStopped = true;
         List.copyOf(open).forEach(line -> line.close("this node is stopping"));
@@ -387,9 +396,9 @@ public final class Channels {
         return channel.line;
     }
 
-    private PeerConnection dial(Member member, Lane lane) {
+    private PeerMessage hello(Member member, Lane lane, Optional<Testimony> testimony) {
         Charter charter = self.charter();
-        PeerMessage hello = new PeerMessage.Hello(
+        return new PeerMessage.Hello(
                 PeerMessage.VERSION,
                 charter.fingerprint(),
                 charter.map().cluster(),
@@ -401,7 +410,11 @@ public final class Channels {
                 incarnations.of(member.id()),
                 Versions.OF_RELEASE,
                 charter.clusterVersion(),
-                incarnations.testimony());
+                testimony);
+    }
+
+    private PeerConnection dial(Member member, Lane lane) {
+        PeerMessage hello = hello(member, lane, incarnations.testimony());
         PeerConnection line = new PeerConnection(
                 this,
                 member.id(),

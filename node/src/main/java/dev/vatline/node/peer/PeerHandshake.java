@@ -115,6 +115,12 @@ public final class PeerHandshake implements Connection.Listener {
         Member member = charter.map().named(name);
         if (objection != null) {
             refuse(objection);
+        } else if (isOutrankedDismissal(hello, charter)) {
+            isRefused = true;
+            map.keep(
+                    hello.testimony().orElseThrow(),
+                    () -> refuse(
+                            "its map has removed %s, which runs on a folder from before that".formatted(self.name())));
         } else if (isForgotten(hello, charter)) {
             isRefused = true;
             map.keep(hello.testimony().orElseThrow(), () -> refuseStranger(hello, charter));
@@ -140,11 +146,19 @@ public final class PeerHandshake implements Connection.Listener {
         }
     }
 
+    /** Whether this node was removed by a map that it cannot take, because its old folder's has been changed since. */
+    private boolean isOutrankedDismissal(PeerMessage.Hello hello, Charter charter) {
+        return hello.charterVersion() <= charter.version()
+                && hello.testimony().filter(Testimony::isDismissal).isPresent()
+                && !charter.map().hasRemoved(name)
+                && connection.hasLikeCertificate();
+    }
+
     /** Whether the map has gone on without the change that gave a witness its number. Its name may have been added again. */
     private boolean isForgotten(PeerMessage.Hello hello, Charter charter) {
         return hello.charterVersion() < charter.version()
                 && hello.testimony()
-                        .filter(said -> !charter.lists(said.node(), name))
+                        .filter(said -> !said.isDismissal() && !charter.lists(said.node(), name))
                         .isPresent();
     }
 

@@ -32,6 +32,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -342,6 +343,24 @@ class ForgottenPastTest {
     }
 
     @Test
+    void theFolderBeneathThatVolumeVouchesForNothingOnceTheVolumeIsBack() {
+        startInTheEast(2, 4);
+        List<SimulatedNode> witness = List.of(world.node("east-1"));
+        Map<SimulatedNode, Image> volume = saveDisks(witness);
+        wipe(witness);
+        world.run(A_WHILE);
+        Map<SimulatedNode, Image> wrong = saveDisks(witness);
+        putBack(volume);
+        wrong.putAll(saveDisks(List.of(world.node("east-0"))));
+        commitOnTheKeeper(1);
+
+        world.losePower();
+        putBack(wrong);
+
+        assertNeverServes(0);
+    }
+
+    @Test
     void oneThatIsReplacedDuringAnOutageNeedsOneOverride() {
         startInTheEast(2, 4);
         world.losePower();
@@ -444,6 +463,38 @@ class ForgottenPastTest {
         putBack(Map.of());
 
         assertNeverServes(0);
+    }
+
+    @ParameterizedTest(name = "its map has changed: {0}, after {1} drains")
+    @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
+    void itAlsoStopsIfItsNodeHasSinceBeenDrained(boolean isChanged, int drains) {
+        startInTheEast(1, 5);
+        SimulatedNode first = world.node("east-0");
+        Image old = first.saveDisk();
+        for (int i = 0; i < drains; i++) {
+            String drained = "east-" + i;
+            String next = "east-" + (i + 1);
+            add(next);
+            world.run(A_WHILE);
+            new Operator(world, "east").amend(new Amendment.Drain(drained));
+            world.runUntil(() -> world.node(next).charter().map().hasRemoved(drained));
+            world.run(A_WHILE);
+        }
+        world.losePower();
+        first.restoreDisk(old);
+        first.restart();
+        world.runUntil(() -> !first.drivers().isEmpty());
+        if (isChanged) {
+            add("east-9");
+            world.run(A_WHILE);
+        }
+
+        SimulatedNode last = world.node("east-" + drains);
+        last.restart();
+        world.run(A_WHILE.multipliedBy(2));
+
+        assertThat(first.drivers()).isEmpty();
+        assertThat(last.drivers()).isNotEmpty();
     }
 
     /** One of them gets its old number, and the other does not. */
