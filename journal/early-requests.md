@@ -16,12 +16,15 @@ So there is one rule: **an answer follows every request before it, except known 
 | Is new | Goes at once, with its promises. Its fingerprint is an `OpenSum`, which has a term for each. The session finishes that when they settle, even if the client has died. |
 | Has a first request whose promises have settled | Stays. Calls on its settled targets pass it, since fences put them behind the first request. |
 | Has a result | Stays. Calls on the target that gave the result pass it too. |
-| Has a first request that still waits | Stays, and holds back all that it did. |
+| Has a first request that still waits | Stays, even once its own promises have settled, and holds back all that it did. The client asks again each second. |
 
 The client also asks once a request has waited for a minute, or if the decision of its own promise is behind it. That ends the waits in which only the keyed call, or a later one, decides the promise.
 
 An answer can be a promise that the client decides later, directly or through any vat. So a decision counts as an answer if its promise was used before one, or if its resolver is another's.
 It follows only the sends since that answer, which has itself followed the rest. If it followed them all, the retry of a method that calls `once` on a stage, and then calls the result, would wait for itself.
+
+A retry whose promises have settled is normally sent unasked. So a process remembers which keys it sent early, and its session's greeting lists those of earlier processes, by hash.
+Only those keys are asked about. If there are 1,000 or more, that process asks about every key.
 
 A finished sum can show that a repeat is the same, but not that it is another. So a client that lives sends the ordinary fingerprint afterwards, and the key becomes like any other.
 The session cannot tell a lane from a vat, so a lookup's term has two values, and a key up to 64.
@@ -41,8 +44,8 @@ The session cannot tell a lane from a vat, so a lookup's term has two values, an
 
 None of these loses a request. Each has a test in `EarlyRequestsTest` that is expected to fail.
 
-- A retry gets `UNKNOWN` if the early request's promises have not settled. They may yet settle to other objects. So it does if the crash broke one of them, since the first request has then run with a failure, and if they number over 1,000, or a lane is beyond the first six lookups.
-- A repeat can hold up an answer, through a plain call on its result or its unsettled target. Its promise may need that answer, so after a minute it gets `UNKNOWN`.
+- A retry gets `UNKNOWN` if the crash broke one of the early request's promises, since the first request has then run with a failure, and if they number over 1,000, or a lane is beyond the first six lookups.
+- A repeat can hold up an answer, through a plain call on its result or its unsettled target. Its promise may need that answer, so after a minute it gets `UNKNOWN`. If its first request still waits, the calls behind it fail too.
 - A repeat whose promise only its own skipped call would decide waits for ever. It looks like one whose promise an operator decides in an hour.
 
 ## Costs

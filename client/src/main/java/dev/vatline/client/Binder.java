@@ -48,6 +48,8 @@ final class Binder {
     /** The requests whose keys the session has been asked about, by the question's number. */
     private final Map<Long, Draft> keysAsked = new HashMap<>();
 
+    final EarlyKeys earlyKeys = new EarlyKeys();
+
     /** A request whose values are larger is refused here. Sent, it would end the session. */
     long mostValueBytes = Long.MAX_VALUE;
 
@@ -111,13 +113,10 @@ final class Binder {
         outbox.add(List.of(), FromClient.Once.asking(key), null, SMALL_ACT_BYTES + key.length(), _ -> {});
     }
 
-    /** Returns whether a request was waiting for it. */
-    boolean heard(Event.KeyFound answer) {
-        Draft request = keysAsked.remove(answer.request());
-        if (request != null) {
-            request.keyUse = answer.use();
-        }
-        return request != null;
+    /** Returns the request that it is about. */
+    @Nullable
+    Draft heard(Event.KeyFound answer) {
+        return keysAsked.remove(answer.request());
     }
 
     void finishKey(Draft request) {
@@ -132,6 +131,8 @@ final class Binder {
                 .filter(Held::isUnsettled)
                 .map(Held::whenSettled)
                 .toArray(CompletableFuture<?>[]::new);
+        String key = Objects.requireNonNull(request.once).key();
+        var _ = CompletableFuture.allOf(settled).thenRun(() -> earlyKeys.remove(key));
         if (settled.length > 0 && unfinishedBytes < MOST_UNFINISHED_BYTES) {
             unfinishedBytes += request.sizeBytes();
             var _ = CompletableFuture.allOf(settled).thenRun(() -> intake.submit(new Work.FinishKey(request)));

@@ -18,9 +18,14 @@ final class ClientFailures {
             "this keyed request was not sent: it waits for a promise whose decision passes its target or its result,"
                     + " and so must follow it");
 
+    static final Outcome.Failure BEHIND_REPEAT = notRun(
+            "KeyReused",
+            "it came after a retry of once that has been given up, and could have overtaken that key's first request,"
+                    + " which still waits for a promise");
+
     static final Outcome.Failure REPEAT_HOLDS_ANSWER = unknown(
             "KeyReused",
-            "this key was used, perhaps for this very request: the two cannot be compared before its promises settle,"
+            "this key was used, perhaps for this very request: the two cannot be compared before their promises settle,"
                     + " and those may need an answer that it has held up for a minute");
 
     /** That process may have run the call before it could answer. */

@@ -76,6 +76,12 @@ final class Draft implements Work {
     @Nullable
     KeyUse keyUse;
 
+    /** Whether an earlier request with its key may still wait in the cluster for promises. The loop owns this. */
+    boolean awaitsFirst;
+
+    /** Whether it is keyed, and has left the {@link Holdback}. The loop owns this. */
+    boolean hasPassed;
+
     /** What must wait until its block of calls has been sent or given up. */
     List<Runnable> afterBlock = List.of();
 

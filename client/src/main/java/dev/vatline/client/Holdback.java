@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -95,6 +96,7 @@ final class Holdback {
 
     private static final Logger LOG = LoggerFactory.getLogger(Holdback.class);
     private static final long LONG_WAIT_MILLIS = 60_000;
+    private static final long ASK_AGAIN_MILLIS = 1000;
 
     private final Held host;
     private final WorkQueue intake;
@@ -118,6 +120,15 @@ final class Holdback {
     /** What such a decision may have to follow, by its number. */
     private final NavigableMap<Long, Waiting> sends = new TreeMap<>();
 
+    /** The repeats that came while an attempt with their key was held. That may yet be sent early. */
+    private final Set<Draft> behindOwnAttempt = new HashSet<>();
+
+    /** The repeats whose first requests were last found waiting. */
+    private final List<Draft> toAskAgain = new ArrayList<>();
+
+    private long askAgainMillis;
+
+    private final EarlyKeys earlyKeys;
     private final Answers given = new Answers();
     private long arrivals;
     private long nextWarningMillis = Long.MIN_VALUE;
@@ -127,7 +138,8 @@ final class Holdback {
     boolean maySendEarly;
 
     /** @param next gets the work that may go on, in its order */
-    Holdback(Held host, WorkQueue intake, Consumer<Work> next) {
+    Holdback(Held host, WorkQueue intake, EarlyKeys earlyKeys, Consumer<Work> next) {
+        this.earlyKeys = earlyKeys;
         this.host = host;
         this.intake = intake;
         this.next = work -> {
@@ -154,6 +166,9 @@ final class Holdback {
             promises = unsettled(draft.awaitable());
             if (draft.once != null && ends.containsKey(new Attempts(draft.once.key()))) {
                 draft.keyUse = KeyUse.OPEN;
+                behindOwnAttempt.add(draft);
+            } else if (draft.once != null && earlyKeys.mayHave(draft.once.key())) {
+                askAboutFirst(draft);
             } else if (!promises.isEmpty()) {
                 unasked.put(draft, arrival);
             }
@@ -174,9 +189,25 @@ final class Holdback {
         }
     }
 
-    /** A request has got its {@link Draft#keyUse}. */
-    void keyFound() {
-        mustRearrange = true;
+    private void askAboutFirst(Draft repeat) {
+        repeat.awaitsFirst = true;
+        next.accept(new Work.AskKey(repeat));
+    }
+
+    void keyFound(Draft request, KeyUse use, long nowMillis) {
+        boolean isOpen = use == KeyUse.OPEN;
+        mustRearrange |= use != request.keyUse || isOpen != request.awaitsFirst;
+        request.keyUse = use;
+        request.awaitsFirst = isOpen;
+        if (request.hasPassed) {
+            return;
+        }
+        if (use == KeyUse.NONE) {
+            earlyKeys.add(Objects.requireNonNull(request.once).key());
+        } else if (isOpen) {
+            askAgainMillis = toAskAgain.isEmpty() ? nowMillis + ASK_AGAIN_MILLIS : askAgainMillis;
+            toAskAgain.add(request);
+        }
     }
 
     /** Lines all the work up again, in its order, by what is now known of its keys. */
@@ -196,7 +227,7 @@ final class Holdback {
     }
 
     private void arrange(Work work, Arrival arrival, List<Held> promises) {
-        if (all.isEmpty() && promises.isEmpty()) {
+        if (all.isEmpty() && promises.isEmpty() && !staysForFirst(work)) {
             passOn(work);
             return;
         }
@@ -244,7 +275,7 @@ final class Holdback {
             }
             case Work.Drop _, Work.Seen _, Work.AfterSends _, Work.AskKey _, Work.FinishKey _ -> {}
         }
-        if (waiting.missing > 1 && work instanceof Draft draft) {
+        if (work instanceof Draft draft && (waiting.missing > 1 || draft.awaitsFirst)) {
             intake.held(draft);
             breakRings(waiting, draft);
         }
@@ -272,8 +303,22 @@ final class Holdback {
         }
         List<Waiting> refused = waiters.stream().filter(ring::contains).toList();
         waiters.removeIf(ring::contains);
-        refused.forEach(waiting -> ((Draft) waiting.work).refusal = ClientFailures.WAITS_FOR_ITSELF);
+        refused.forEach(waiting -> refuse(waiting, ClientFailures.WAITS_FOR_ITSELF));
         countDown(refused);
+    }
+
+    /** If its key's first request still waits, the calls behind it would overtake that, so they are refused too. */
+    private void refuse(Waiting request, Outcome.Failure why) {
+        Draft refused = (Draft) request.work;
+        refused.refusal = why;
+        var behind = new ArrayDeque<>(refused.awaitsFirst ? request.followers : List.of());
+        for (Waiting waiting = behind.poll(); waiting != null; waiting = behind.poll()) {
+            if (waiting.work instanceof Draft draft && draft.refusal == null && draft.hasCall()) {
+                draft.refusal = ClientFailures.BEHIND_REPEAT;
+                behind.addAll(waiting.followers);
+                mustRearrange = true;
+            }
+        }
     }
 
     /** Some work, and all that it waits behind. */
@@ -302,6 +347,11 @@ final class Holdback {
         if (mustAsk) {
             askAboutKeys();
         }
+        if (!toAskAgain.isEmpty() && nowMillis >= askAgainMillis) {
+            toAskAgain.forEach(this::askAboutFirst);
+            toAskAgain.clear();
+            mustAsk = true;
+        }
         if (!answers.isEmpty() && answers.getFirst().arrival.isLongAgo(nowMillis)) {
             refuseRepeatsAheadOfOldAnswers(nowMillis);
         }
@@ -323,8 +373,8 @@ final class Holdback {
         for (Waiting waiting : ahead(overdue)) {
             if (waiting.work instanceof Draft draft
                     && draft.isRepeat()
-                    && !unsettled(waiting.promises).isEmpty()) {
-                draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
+                    && (draft.awaitsFirst || !unsettled(waiting.promises).isEmpty())) {
+                refuse(waiting, ClientFailures.REPEAT_HOLDS_ANSWER);
                 mustRearrange = true;
             }
         }
@@ -336,11 +386,13 @@ final class Holdback {
                     "The request with the key {} has waited for over a minute for {}, and is not sent. {} sends and waits"
                             + " are held back. If such a promise depends on one of them, they wait for ever.",
                     Values.quote(draft.once.key()),
-                    unsettled(first.promises).stream()
-                            .map(Held::show)
-                            .distinct()
-                            .limit(5)
-                            .toList(),
+                    draft.awaitsFirst
+                            ? "the promises of that key's first request"
+                            : unsettled(first.promises).stream()
+                                    .map(Held::show)
+                                    .distinct()
+                                    .limit(5)
+                                    .toList(),
                     all.size());
         }
     }
@@ -474,11 +526,22 @@ final class Holdback {
     private void countDown(List<Waiting> waiters) {
         var remaining = new ArrayDeque<>(waiters);
         for (Waiting waiting = remaining.poll(); waiting != null; waiting = remaining.poll()) {
-            if (--waiting.missing == 0 && !followLastSend(waiting)) {
+            if (--waiting.missing == 0 && !followLastSend(waiting) && !staysForFirst(waiting.work)) {
                 leave(waiting);
                 remaining.addAll(waiting.followers);
             }
         }
+    }
+
+    /** Whether work that is otherwise free must wait for its key's first request. The session's word then has it lined up again. */
+    private boolean staysForFirst(Work work) {
+        if (!(work instanceof Draft draft) || draft.once == null || draft.refusal != null) {
+            return false;
+        }
+        if (behindOwnAttempt.remove(draft) && earlyKeys.mayHave(draft.once.key())) {
+            askAboutFirst(draft);
+        }
+        return draft.awaitsFirst;
     }
 
     /** Has a decision wait for the last send that is held since its answer. Returns whether there is one. */
@@ -507,7 +570,9 @@ final class Holdback {
         if (work instanceof Work.Release(Held released)) {
             released.heldRelease = null;
         } else if (work instanceof Draft draft && draft.once != null) {
+            draft.hasPassed = true;
             unasked.remove(draft);
+            behindOwnAttempt.remove(draft);
         }
         next.accept(work);
     }

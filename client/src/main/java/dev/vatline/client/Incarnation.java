@@ -63,6 +63,9 @@ final class Incarnation implements Line.Owner {
     /** Whether a kernel may have started the session, though no answer has said so yet. */
     private boolean mayExist;
 
+    /** Work from the first keyed request on, until a lasting session has said which of its keys are open. */
+    private final ArrayDeque<Work> beforeGreeting = new ArrayDeque<>();
+
     private long allowedBytes;
     private boolean resuming;
     private boolean wasDisplaced;
@@ -82,8 +85,8 @@ final class Incarnation implements Line.Owner {
         deliveries = new Deliveries(scope, dependents, environment.threads().objects());
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         var ignored = new IgnoredFailures(environment, ticker::wake);
-        holdback = new Holdback(scope.host, intake, unbound::add);
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
+        holdback = new Holdback(scope.host, intake, binder.earlyKeys, unbound::add);
         inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
         line = new Line(environment, options, route, this);
@@ -155,6 +158,8 @@ final class Incarnation implements Line.Owner {
         var _ = deliveries.stop();
         scope.intake.close(reason);
         holdback.giveUp();
+        unbound.addAll(beforeGreeting);
+        beforeGreeting.clear();
         unbound.addAll(scope.intake.take());
         lostWork |= scope.intake.unsavedBytes() > 0;
         scope.holdings.breakAll(reason);
@@ -185,14 +190,20 @@ final class Incarnation implements Line.Owner {
         mayExist = true;
         previews.connectionOpened();
         dependents.connectionOpened();
-        line.send(List.of(new FromClient.Attach(
+        var attach = new FromClient.Attach(
                 name,
                 options.session() != null,
                 incarnation,
                 resuming,
                 receipts.seen(),
                 environment.loop().steadyMillis() - openedMillis,
-                wasDisplaced)));
+                wasDisplaced);
+        boolean mayInherit = holdback.maySendEarly && awaitsFirstGreeting();
+        line.send(mayInherit ? List.of(attach, new FromClient.AskOpenKeys()) : List.of(attach));
+    }
+
+    private boolean awaitsFirstGreeting() {
+        return options.session() != null && !resuming;
     }
 
     @Override
@@ -243,6 +254,7 @@ final class Incarnation implements Line.Owner {
                 }
                 case ToClient.Preview preview -> previews.add(preview);
                 case ToClient.Dependents answer -> dependents.heard(answer);
+                case ToClient.OpenKeys keys -> binder.earlyKeys.inherit(keys);
                 case ToClient.Displaced _ -> {
                     wasDisplaced = true;
                     line.reopen();
@@ -285,8 +297,9 @@ final class Incarnation implements Line.Owner {
             case Event.Deliver deliver -> inbox.deliver(deliver);
             case Event.Refused(long request, Outcome.Failure failure) -> outbox.refused(request, failure);
             case Event.KeyFound found -> {
-                if (binder.heard(found)) {
-                    holdback.keyFound();
+                Draft request = binder.heard(found);
+                if (request != null) {
+                    holdback.keyFound(request, found.use(), environment.loop().steadyMillis());
                 }
             }
             case Event.Collected(long object) -> scope.exports.forget(object);
@@ -304,7 +317,11 @@ final class Incarnation implements Line.Owner {
         if (holdback.endLongWaits(environment.loop().steadyMillis())) {
             onLoop(this::pump);
         }
-        boolean mayDoze = attached && line.isSure() && !scope.holdings.hasAnythingToSay() && !receipts.isOwed(true);
+        boolean mayDoze = attached
+                && holdback.isEmpty()
+                && line.isSure()
+                && !scope.holdings.hasAnythingToSay()
+                && !receipts.isOwed(true);
         if (ticker.again(mayDoze)) {
             line.ping();
         }
@@ -320,7 +337,7 @@ final class Incarnation implements Line.Owner {
     }
 
     private boolean isOwedLeave() {
-        return leaving && unbound.isEmpty() && holdback.isEmpty();
+        return leaving && unbound.isEmpty() && holdback.isEmpty() && beforeGreeting.isEmpty();
     }
 
     private boolean mayChooseAgain() {
@@ -360,9 +377,15 @@ final class Incarnation implements Line.Owner {
         ticker.wake();
         holdback.rearrangeIfDue();
         long nowMillis = environment.loop().steadyMillis();
+        while (!beforeGreeting.isEmpty() && !awaitsFirstGreeting()) {
+            holdback.offer(beforeGreeting.remove(), nowMillis);
+        }
         for (Work work : scope.intake.take()) {
             if (work instanceof Draft draft && draft.overtakes) {
                 unbound.addFirst(draft);
+            } else if (!beforeGreeting.isEmpty()
+                    || (awaitsFirstGreeting() && work instanceof Draft keyed && keyed.once != null)) {
+                beforeGreeting.add(work);
             } else {
                 holdback.offer(work, nowMillis);
             }

@@ -195,6 +195,7 @@ class FormatsTest {
                 new FromClient.Request(5, List.of(), FromClient.Once.asking("key"), null),
                 new FromClient.Request(5, acts, new FromClient.Once("key", PROMISE, Fingerprint.of(open)), null),
                 new FromClient.Acknowledge(6),
+                new FromClient.AskOpenKeys(),
                 new FromClient.AskDependents(TICKET),
                 new FromClient.Leave());
 
@@ -212,6 +213,7 @@ class FormatsTest {
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
                 new ToClient.Dependents(TICKET, List.of(PROMISE)),
+                new ToClient.OpenKeys(List.of(-8L)),
                 new ToClient.Allowed(7)));
         Stream.of(
                         new Event.Lease(3, 4),

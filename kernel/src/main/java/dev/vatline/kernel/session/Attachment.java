@@ -6,6 +6,7 @@ import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.ArrivedParts;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Principal;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -36,6 +37,10 @@ final class Attachment {
 
     boolean isOver;
     boolean isGreeted;
+
+    /** For its greeting, if it has asked. */
+    ToClient.@Nullable OpenKeys openKeys;
+
     long eventsSent;
 
     /** How many of the parts that go ahead of the next event have been sent. */

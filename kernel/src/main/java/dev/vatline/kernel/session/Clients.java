@@ -157,6 +157,11 @@ public final class Clients {
                     events.noteNews(attachment.session);
                 }
             }
+            case FromClient.AskOpenKeys _ -> {
+                if (!attachment.isGreeted && attachment.openKeys == null) {
+                    attachment.openKeys = requests.openKeys(attachment.session);
+                }
+            }
             case FromClient.Leave _ -> leave(attachment, Cause.LEFT, "the client has left", FAREWELL_BYTES);
         }
     }

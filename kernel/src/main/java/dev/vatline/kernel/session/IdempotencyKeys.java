@@ -21,6 +21,8 @@ import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.KeyUse;
 import dev.vatline.wire.session.OpenSum;
+import dev.vatline.wire.session.ToClient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +72,22 @@ public final class IdempotencyKeys {
         return row == null ? null : read(session.id, rowKey, row);
     }
 
+    ToClient.OpenKeys open(long session) {
+        List<Long> hashes = new ArrayList<>();
+        byte[] from = {SessionRows.OPEN_SUM};
+        byte[] to = {SessionRows.OPEN_SUM + 1};
+        while (hashes.size() < ToClient.OpenKeys.MOST) {
+            var next = heap.rows(session, from, to, 1, false);
+            if (next.isEmpty()) {
+                break;
+            }
+            byte[] key = next.getFirst().key();
+            hashes.add(Fingerprint.hash(Arrays.copyOfRange(key, 1, key.length)));
+            from = Arrays.copyOf(key, key.length + 1);
+        }
+        return new ToClient.OpenKeys(hashes);
+    }
+
     /** A repeat follows the question, so the key's lifetime begins again. */
     KeyUse useOf(Session session, FromClient.Once question) {
         String key = question.key();
@@ -109,7 +127,9 @@ public final class IdempotencyKeys {
     private SavedKey read(long session, byte[] key, Value row) {
         SavedKey saved = WaitingKeys.owns(row) ? waiting.read(session, row) : SavedKey.read(row);
         Value sum = openSum(session, key, saved);
-        if (sum == null || Arrays.stream(sum.references()).anyMatch(name -> clists.outcome(session, name) == null)) {
+        if (sum == null
+                || sum.references().length == 0
+                || Arrays.stream(sum.references()).anyMatch(name -> clists.outcome(session, name) == null)) {
             return saved;
         }
         long[] wholes = Decoder.whole(sum.bytes(), OpenSum::read)
@@ -142,6 +162,9 @@ public final class IdempotencyKeys {
                     session.id,
                     keyOfSum(key),
                     new Value(out.finish(), open.promises().distinct().toArray()));
+        } else if (open != null && store.version() >= Versions.SECOND) {
+            // The key counts as open until it has a result.
+            heap.put(session.id, session.id, keyOfSum(key), Value.EMPTY);
         }
         Value row = new SavedKey(
                         session.incarnation,

@@ -107,6 +107,10 @@ public final class Reports {
             attachment.eventsBeforeSaved = session.events.tail();
         }
         List<ToClient> messages = new ArrayList<>();
+        if (attachment.openKeys != null) {
+            messages.add(attachment.openKeys);
+            attachment.openKeys = null;
+        }
         if (!attachment.isGreeted) {
             messages.add(new ToClient.Attached(session.savedRequest));
             attachment.isGreeted = true;

@@ -23,6 +23,7 @@ import dev.vatline.wire.Trace;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,6 +78,10 @@ public final class Requests {
     /** The most that a client may send before its request is looked at. */
     int mostBytes() {
         return caps.packetBytes();
+    }
+
+    ToClient.OpenKeys openKeys(long session) {
+        return keys.open(session);
     }
 
     /** Why a client must be cut instead of running a request, or null. A request that sends nothing needs no room. */

@@ -187,7 +187,6 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the first request's sum is not finished", withExceptions = AssertionError.class)
     void aRetryGetsItsResultThoughTheFirstStillWaits() {
         Desk desk = slowly("ann");
         var _ = client.once("key", () -> desk.note(1));
@@ -196,6 +195,57 @@ class EarlyRequestsTest extends ClientTestBase {
 
         Desk found = find("ann");
         assertSucceeds(client.once("key", () -> found.note(1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void callsAfterARetryFollowAFirstRequestThatStillWaits(boolean dies) {
+        Desk desk = slowly("ann");
+        var _ = client.once("key", () -> desk.note(1));
+        answerACall();
+        client = dies ? process.restart() : client;
+
+        Desk found = client.await(find("ann"));
+        assertThat(client.await(client.once("other", found::notes))).isEmpty();
+        Promise<Integer> retry = client.once("key", () -> found.note(1));
+        Promise<Integer> later = found.note(2);
+        world.after(Duration.ofMillis(500), () -> world.nodesIn("east").forEach(node -> node.restart()));
+
+        assertThat(client.await(later)).isEqualTo(2);
+        assertThat(client.await(retry)).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyFailWithTheRetryIfThatHoldsUpAnAnswer(boolean dies) {
+        Desk desk = slowly("ann", Duration.ofMinutes(2));
+        var _ = client.once("key", () -> desk.note(1));
+        answerACall();
+        client = dies ? process.restart() : client;
+
+        Desk found = client.await(find("ann"));
+        Promise<Integer> retry = client.once("key", () -> found.note(1));
+        Promise<Integer> later = found.note(2);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(client.await(found.notes())).containsExactly(1L);
+        assertFails(retry::get, UNKNOWN, "KeyReused");
+        assertFails(later::get, NOT_RUN, "KeyReused");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first request ran with a failure", withExceptions = AssertionError.class)
+    void aRetryGetsItsResultThoughTheCrashBrokeAPromiseOfTheFirst() {
+        Desk desk = client.await(find("ann"));
+        Desk next = client.<Desk>newPromise().promise().as(Desk.class).next();
+        var _ = client.once("key", () -> desk.setNext(next));
+        answerACall();
+        client = process.restart();
+
+        Desk again = client.await(find("ann"));
+        Desk found = slowly("bob");
+        assertSucceeds(client.once("key", () -> again.setNext(found)));
     }
 
     @Test
@@ -269,9 +319,13 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     private Desk slowly(String name) {
+        return slowly(name, A_WHILE);
+    }
+
+    private Desk slowly(String name, Duration delay) {
         Deferred<Desk> late = operator.newPromise();
         operator.await(bob.setNext(late.promise().as(Desk.class)));
-        world.after(A_WHILE, () -> late.resolver().resolve(operator.lookup(name, Desk.class)));
+        world.after(delay, () -> late.resolver().resolve(operator.lookup(name, Desk.class)));
         return client.await(find("bob")).next();
     }
 

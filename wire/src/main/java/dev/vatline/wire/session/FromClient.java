@@ -79,6 +79,9 @@ public sealed interface FromClient {
     /** Asks for the {@link ToClient.Dependents} of a call that it has not answered. From version 5. */
     record AskDependents(long call) implements FromClient {}
 
+    /** Asks for the {@link ToClient.OpenKeys}, in the packet of its {@link Attach}. From version 5. */
+    record AskOpenKeys() implements FromClient {}
+
     /** Ends this incarnation, and releases what it holds. A session that is not lasting ends with it. */
     record Leave() implements FromClient {}
 
@@ -134,6 +137,7 @@ public sealed interface FromClient {
             case Acknowledge(long event) -> out.tag(2).number(event);
             case Leave _ -> out.tag(3);
             case AskDependents(long call) -> out.tag(4).name(call);
+            case AskOpenKeys _ -> out.tag(5);
         }
     }
 
@@ -154,6 +158,7 @@ public sealed interface FromClient {
             case 2 -> new Acknowledge(in.number());
             case 3 -> new Leave();
             case 4 -> new AskDependents(in.name());
+            case 5 -> new AskOpenKeys();
             default -> throw Decoder.unknown("client message", tag);
         };
     }

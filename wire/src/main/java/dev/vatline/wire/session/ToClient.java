@@ -69,6 +69,15 @@ public sealed interface ToClient {
     /** Promises that cannot settle before the client answers a call. There may be others. */
     record Dependents(long call, List<Long> promises) implements ToClient {}
 
+    /**
+     * The keys whose first requests were sent early and may still wait for promises. It comes just before {@link Attached}.
+     *
+     * @param hashes the {@link Fingerprint#hash} of each. If there are {@link #MOST}, any other key may be open too.
+     */
+    record OpenKeys(List<Long> hashes) implements ToClient {
+        public static final int MOST = 1000;
+    }
+
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
     }
@@ -100,6 +109,7 @@ public sealed interface ToClient {
             case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
             case Dependents(long call, List<Long> promises) ->
                 out.tag(7).name(call).list(promises, (promise, to) -> to.name(promise));
+            case OpenKeys(List<Long> hashes) -> out.tag(8).list(hashes, (hash, to) -> to.number(hash));
             case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
         }
     }
@@ -115,6 +125,7 @@ public sealed interface ToClient {
             case 5 -> new Allowed(in.amount());
             case 6 -> new Preview(in.number(), readPreviewed(in));
             case 7 -> new Dependents(in.name(), in.list(Decoder::name));
+            case 8 -> new OpenKeys(in.list(Decoder::number));
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }
