@@ -67,6 +67,9 @@ In one more run of `squeeze` the capacity came out at half of that, so its 2 s s
 `BusyClusterTest` has three slow machines that trade with hand-overs. Before, one of them held 7,400 frames after a cut, and now it stays under 3,000. Overdue timers piled up 5,300 in three seconds, and now
 under 200. The time to recover hardly changed there, since a simulated row costs nothing to store.
 
+Its peak is not the price of waiting for clocks. With seed 1 it is 2,715 frames in regions of three nodes, whose timers never stop, 2,740 with two and 2,898 with one. It comes on the busiest kernel ten seconds after the heal.
+That fits the way in which grants count mail: their budget is about 680 pieces of work, but a popular vat's mail [counts for little past 256 calls](busy-neighbours.md#where-a-slow-vats-backlog-waits). So 3,000 is a measured bound, and not a derived one.
+
 ## A backlog that kept asking for the time
 
 Later each kernel also printed why its loop stood still. After a cut, the hot kernel was idle for 30% of the time with over 100,000 calls in its inboxes.

@@ -219,6 +219,11 @@ final class LostNodes {
             // The map outlives a region only if its other two replicas are sound.
             world.heal();
             for (int attempt = 0; !isEveryReplicaSound(); attempt++) {
+                if (attempt == MOST_ATTEMPTS / 2) {
+                    // A move to a replaced disk waits for this.
+                    AdminClient operator = world.operator(SURVIVOR);
+                    NewFolders.accept(world, operator, world.await(operator.ask(new AdminRequest.Status())));
+                }
                 pause(attempt, "some replicas never caught up");
             }
         }
