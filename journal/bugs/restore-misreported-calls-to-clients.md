@@ -8,7 +8,7 @@ Found by: independent tests of backups and of clients, on real nodes.
 
 **Fix.** A client is given the id that the sender saved. A restore marks each session, and a call to a marked session's object never fails as `NOT_RUN`. Doubting every call in the backup would have kept vats from refunding those that stay inside the cluster.
 
-A call of version 4 has no id. Its result's name would repeat in other clusters, so a service could drop another payment as a duplicate. That is a known issue.
+A call of version 4 has no id, and [gets one after the raise](call-from-before-the-raise-changed-its-id.md).
 
 **Cost.** One small row for each session of a backup, for good.
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -318,7 +319,9 @@ public final class RowShipping {
 
     private long send(MoveOut move, byte[] key, Call call, boolean isFirstAdopted) {
         long sizeBytes = call.steps().sizeBytes() + sizeOf(protocol.handover.answersTo(call.steps()));
-        move.last = protocol.handover.send(move.target, move.last, key, call, isFirstAdopted);
+        Key row = Key.of(key);
+Call named = new LateIds(store, Space.of(key)).name(row.major(), row.minor(), call);
+move.last = protocol.handover.send(move.target, move.last, key, named, isFirstAdopted);
         move.sentBytes += key.length + sizeBytes;
         return sizeBytes;
     }

@@ -22,6 +22,13 @@ public final class CallIds {
         prefix = mix(mix(secret, store.nextSerial()), store.timeMillis());
     }
 
+    /** Comes before the store's version is raised. From then on, calls without an id get {@link LateIds}. */
+    public void prepareFor(int version) {
+        if (store.version() < Versions.SECOND && version >= Versions.SECOND) {
+            store.keepRaiseBits(prefix | 1);
+        }
+    }
+
     /** The first of so many, or null while a node of release 0.4.0 may have to read it. */
     @Nullable
     CallId take(int messages) {

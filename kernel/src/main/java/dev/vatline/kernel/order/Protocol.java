@@ -118,7 +118,7 @@ public final class Protocol {
         lostFrames = new LostFrames(links, abandonments, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);
-        router = new Router(store.kernel(), detours, moves, links, gate, seams, this, forwarding, mailboxes);
+        router = new Router(store, detours, moves, links, gate, seams, this, forwarding, mailboxes);
         repairing = new Repairing(store, agenda, this);
     }
 }

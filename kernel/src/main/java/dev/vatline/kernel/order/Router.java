@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -43,10 +45,11 @@ public final class Router {
     private final Abandonments abandonments;
     private final Pruning pruning;
     private final LateCharges lateCharges;
+private final LateIds lateIds;
     private long anomalies;
 
     Router(
-            int self,
+Store store,
             Detours detours,
             Consumer<MoveFrame> moves,
             Links links,
@@ -55,7 +58,8 @@ public final class Router {
             Protocol protocol,
             Forwarding forwarding,
             Mailboxes mailboxes) {
-        this.self = self;
+        this.self = store.kernel();
+this.lateIds = new LateIds(store, Space.OUTBOXES);
         this.detours = detours;
         this.moves = moves;
         this.homes = protocol.homes;
@@ -149,7 +153,7 @@ public final class Router {
 
     /** @param isCertain whether the frame is known to have committed in another kernel */
     private void act(Envelope envelope, boolean isCertain) {
-        Frame frame = MoveFrame.inside(envelope.frame());
+        Frame frame = lateIds.nameFrame(Names.NONE, envelope.position(), MoveFrame.inside(envelope.frame()));
         Frame left = envelope.isStranded() ? lostFrames.strand(envelope.position(), frame) : frame;
         int next = exports.nextKernel(envelope.frame());
         if (next == self || next == Gate.NOT_FOR_OBJECT) {

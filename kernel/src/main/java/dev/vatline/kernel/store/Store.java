@@ -24,6 +24,7 @@ import java.util.function.IntConsumer;
 public final class Store {
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
+private static final byte[] RAISE_KEY = {Space.HEADER.code(), 'I'};
     private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
@@ -51,6 +52,7 @@ public final class Store {
     private final long[] sizes = new long[Space.CODES];
     private final Encoder encoder = new Encoder(1024);
     private int version = Versions.OF_RELEASE.oldest();
+    private long raiseBits;
     private long nextSerial = Names.FIRST_SERIAL;
     private long flushedSerial = Names.SERIALS;
     private long timeMillis;
@@ -94,6 +96,20 @@ public final class Store {
     public static int versionOf(Rows rows) {
         byte[] header = rows.get(HEADER_KEY);
         return header == null ? Versions.OF_RELEASE.newest() : new Decoder(header).count();
+    }
+
+    /** Random bits that were drawn when it left version 4, or zero. */
+    public long raiseBits() {
+if (raiseBits == 0 && version >= Versions.SECOND) {
+byte[] row = rows.get(RAISE_KEY);
+raiseBits = row == null ? 0 : Decoder.whole(row, Decoder::number);
+}
+return raiseBits;
+    }
+
+    public void keepRaiseBits(long bits) {
+        raiseBits = bits;
+        rowsToChange().put(RAISE_KEY.clone(), new Encoder().number(bits).finish());
     }
 
     public void raiseVersion(int to) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
@@ -123,7 +124,7 @@ public final class Parking {
         this.protocol = protocol;
         stalls = store.table(Space.STALLS, Stall::write, Stall::read);
         stalledCalls = store.table(Space.STALLED_CALLS, Call::writeFields, Call::readFields);
-        calls = new Queues<>(stalledCalls);
+        calls = new Queues<>(stalledCalls, new LateIds(store, Space.STALLED_CALLS)::name);
         steps = new Queues<>(store.table(Space.STALLED_STEPS, StalledStep::write, StalledStep::read));
         awaited = store.table(Space.STALLED_PROMISES, (count, out) -> out.number(count), Decoder::number);
         prunedCalls = new PrunedCalls(awaited, protocol.clists);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
@@ -48,9 +49,9 @@ public final class Vats implements Mailboxes {
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read).withUsualForms(Vat::usualForm);
         allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
-        inboxes = new Queues<>(allMail);
+        inboxes = new Queues<>(allMail, new LateIds(store, Space.INBOXES)::nameMail);
         allPacedCalls = store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields);
-        pacedCalls = new Queues<>(allPacedCalls);
+        pacedCalls = new Queues<>(allPacedCalls, new LateIds(store, Space.PACED_CALLS)::name);
         notices = new Queues<>(store.table(Space.NOTICES, (name, out) -> out.name(name), Decoder::name));
         if (store.isNew()) {
             add(new Vat(Names.systemVat(store.kernel()), "", "", false));

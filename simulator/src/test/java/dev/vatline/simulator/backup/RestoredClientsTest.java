@@ -62,6 +62,36 @@ class RestoredClientsTest {
         }
     }
 
+    interface Till extends Remote {
+        void ring();
+    }
+
+    interface Ringer extends Remote {
+        Promise<Void> ringTwice(Till till);
+
+        Promise<Void> release();
+    }
+
+    static final class TwiceRinger extends Durable<Void> implements Ringer {
+        private final Deferred<Till> held = newPromise();
+        private final List<Till> tills = new ArrayList<>();
+
+        @Override
+        public Promise<Void> ringTwice(Till till) {
+            tills.add(till);
+            Till target = held.promise().as(Till.class);
+            target.ring();
+            target.ring();
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> release() {
+            held.resolver().resolve(tills.getFirst());
+            return Promise.done();
+        }
+    }
+
     interface Bank extends Remote {
         Payer account();
     }
@@ -77,9 +107,33 @@ class RestoredClientsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a call of version 4 has no room for an id", withExceptions = AssertionError.class)
     void soDoesOneThatWasSentBeforeTheVersionWasRaised() {
         assertKeepsItsId(4);
+    }
+
+    @Test
+    void equalOneWayCallsToAServiceFromBeforeTheRaiseEachKeepAnIdOfTheirOwn() {
+        World world = World.plan().regions("east").clusterVersion(4).start();
+        world.createService("till", ServicePolicy.DEFAULT);
+        Client client = world.client("east");
+        Ringer ringer = client.create("ringer", Ringer.class, Blueprint.of(TwiceRinger.class));
+        client.await(ringer.ringTwice(client.await(client.lookup("till", Till.class))));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(5))));
+        world.run(Duration.ofSeconds(5));
+        Restore backup = Backups.take(world, folder);
+
+        releaseRings(world);
+        releaseRings(World.plan().seed(2).regions("east").restoring(backup).start());
+
+        assertThat(payments).hasSize(4);
+        assertThat(payments.subList(0, 2)).doesNotHaveDuplicates().isEqualTo(payments.subList(2, 4));
+    }
+
+    private void releaseRings(World world) {
+        Client client = world.client("east");
+        client.serve("till", Till.class, () -> payments.add(client.callId()));
+        client.await(client.lookup("ringer", Ringer.class).release());
+        world.run(Duration.ofSeconds(5));
     }
 
     @ParameterizedTest
