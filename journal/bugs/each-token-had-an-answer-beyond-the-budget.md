@@ -8,7 +8,7 @@ Found by: a model that read the code.
 
 **Fix.** All such answers share half of the budget again. Past that, an answer of over 128 KiB fails with `Overloaded`, as others do.
 
-**Cost.** Several tokens whose callers do not read can now deny others their large answers, until their connections are closed for silence.
+**Cost.** Several tokens whose callers do not read could then [deny others their large answers](unread-answers-denied-others.md).
 
 By reading, a session's window of 8 MiB only passes through: a result that arrives becomes a counted answer, or is refused.
 

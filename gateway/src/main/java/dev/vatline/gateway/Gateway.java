@@ -17,7 +17,7 @@ public final class Gateway extends WebServer {
     protected void addRoutes(WebRoutes routes, WebPort.Site site) {
         long budgetBytes = Runtime.getRuntime().maxMemory() / 4;
         var memory = new CallerMemory(budgetBytes);
-        var sessions = new WebSessions(site, memory, new UnsentAnswers(budgetBytes));
+        var sessions = new WebSessions(site, memory, new UnsentAnswers(budgetBytes, System::nanoTime));
         CapnWeb.addRoutes(routes, sessions, memory);
         PlainCall.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);

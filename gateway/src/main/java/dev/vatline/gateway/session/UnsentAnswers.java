@@ -1,5 +1,11 @@
 package dev.vatline.gateway.session;
 
+import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.List;
+import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,6 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class UnsentAnswers {
     /** An answer up to this size is never refused, and a session that holds no more is never made to wait. */
     private static final int SMALL_BYTES = 128 << 10;
+
+    /** How long a caller has to read an answer, before it gives way to one of any size. */
+    private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** One session's count. Its loop owns it. */
     final class Account {
@@ -25,18 +34,73 @@ public final class UnsentAnswers {
 
         /**
          * Callers that do not read cannot keep another session from having one answer at a time, unless that is huge, or
-         * other sessions' single answers already fill the spare room.
+         * the spare room is full of fresh answers that are not much larger.
          */
         boolean hasRoomFor(long bytes) {
             long spareBytes = heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4 ? limitBytes / 2 : 0;
-            return bytes <= SMALL_BYTES || totalBytes.get() + bytes <= limitBytes + spareBytes;
+            return bytes <= SMALL_BYTES || totalBytes.get() + bytes <= limitBytes + spareBytes
+ || (spareBytes > 0 && makeRoom(bytes, limitBytes + spareBytes));
         }
     }
 
+    private record Unread(long number, long bytes, long sinceNanos, Runnable close) {}
+
     private final long limitBytes;
     private final AtomicLong totalBytes = new AtomicLong();
+    private final LongSupplier clock;
 
-    public UnsentAnswers(long limitBytes) {
+    /** The large answers, oldest first. This object's lock guards these three. */
+    private final Set<Unread> unread = new LinkedHashSet<>();
+
+    private long closingBytes;
+    private long lastNumber;
+
+    public UnsentAnswers(long limitBytes, LongSupplier clock) {
         this.limitBytes = limitBytes;
+        this.clock = clock;
+    }
+
+    /**
+     * Lets a counted answer give way to others. The result must be run once it has left, or never will.
+     *
+     * @param close ends its connection, from any thread, and must not wait for that
+     */
+    Runnable mayGiveWay(long bytes, Runnable close) {
+        if (bytes <= SMALL_BYTES) {
+            return () -> {};
+        }
+        synchronized (this) {
+            var answer = new Unread(++lastNumber, bytes, clock.getAsLong(), close);
+            unread.add(answer);
+            return () -> forget(answer);
+        }
+    }
+
+    private synchronized void forget(Unread answer) {
+        if (!unread.remove(answer)) {
+            closingBytes -= answer.bytes;
+        }
+    }
+
+    /** Fresh answers of like sizes do not close each other, or a steady overload would let none finish. */
+    private synchronized boolean makeRoom(long bytes, long mostBytes) {
+        long lackingBytes = totalBytes.get() - closingBytes + bytes - mostBytes;
+        long nowNanos = clock.getAsLong();
+        List<Unread> chosen = new ArrayList<>();
+        for (Unread answer : unread) {
+            if (lackingBytes > 0 && (answer.bytes >= 2 * bytes || nowNanos - answer.sinceNanos >= GRACE_NANOS)) {
+                chosen.add(answer);
+                lackingBytes -= answer.bytes;
+            }
+        }
+        if (lackingBytes > 0) {
+            return false;
+        }
+        for (Unread answer : chosen) {
+            unread.remove(answer);
+            closingBytes += answer.bytes;
+            answer.close.run();
+        }
+        return true;
     }
 }

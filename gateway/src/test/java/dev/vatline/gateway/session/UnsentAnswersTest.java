@@ -1,17 +1,22 @@
 package dev.vatline.gateway.session;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsentAnswersTest {
     private static final int LIMIT_BYTES = 64 << 20;
     private static final int ANSWER_BYTES = 8 << 20;
 
-    private final UnsentAnswers answers = new UnsentAnswers(LIMIT_BYTES);
+private long nowNanos;
+private final UnsentAnswers answers = new UnsentAnswers(LIMIT_BYTES, () -> nowNanos);
+private final List<Integer> closed = new ArrayList<>();
+private final List<Runnable> endings = new ArrayList<>();
 
     @Test
     void sessionsThatAreEachSmallAreHeldBackAndThenRefusedTogether() {
@@ -54,15 +59,51 @@ class UnsentAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void callersThatDoNotReadLeaveRoomForAnothersLargeAnswer() {
-        for (int token = 0; token < 12; token++) {
-            UnsentAnswers.Account session = answers.new Account();
-            if (session.hasRoomFor(ANSWER_BYTES)) {
-                session.add(ANSWER_BYTES);
-            }
-        }
+        fillWithUnreadAnswers();
 
         assertThat(answers.new Account().hasRoomFor(256 << 10)).isTrue();
+        assertThat(answers.new Account().hasRoomFor(256 << 10)).isTrue();
+        assertThat(closed).containsExactly(0);
+    }
+
+    @Test
+    void oneAsLargeAsTheirsGetsRoomOnceTheyHaveHadTimeToRead() {
+        fillWithUnreadAnswers();
+        UnsentAnswers.Account reader = answers.new Account();
+        assertThat(reader.hasRoomFor(ANSWER_BYTES)).isFalse();
+        assertThat(closed).isEmpty();
+
+        nowNanos += TimeUnit.SECONDS.toNanos(5);
+        assertThat(reader.hasRoomFor(ANSWER_BYTES)).isTrue();
+        reader.add(ANSWER_BYTES);
+        endings.getFirst().run();
+
+        assertThat(reader.hasRoomFor(ANSWER_BYTES)).isFalse();
+        assertThat(closed).containsExactly(0);
+        assertThat(answers.new Account().hasRoomFor(ANSWER_BYTES)).isTrue();
+        assertThat(closed).containsExactly(0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a fresh answer may be one that is being read", withExceptions = AssertionError.class)
+    void callersThatHaveOnlyJustAskedLeaveRoomForOneOfNearlyTheirSize() {
+        fillWithUnreadAnswers();
+
+        assertThat(answers.new Account().hasRoomFor(ANSWER_BYTES * 3L / 4)).isTrue();
+    }
+
+    private void fillWithUnreadAnswers() {
+        for (int token = 0; token < 12; token++) {
+            int caller = token;
+            UnsentAnswers.Account session = answers.new Account();
+            assertThat(session.hasRoomFor(ANSWER_BYTES)).isTrue();
+            session.add(ANSWER_BYTES);
+            Runnable forget = answers.mayGiveWay(ANSWER_BYTES, () -> closed.add(caller));
+            endings.add(() -> {
+                forget.run();
+                session.add(-ANSWER_BYTES);
+            });
+        }
     }
 }
