@@ -426,7 +426,7 @@ final class Machine implements Kernel {
 
     @Override
     public void raiseVersion(int version) {
-protocol.callIds.prepareFor(version);
+        protocol.callIds.prepareFor(version);
         store.raiseVersion(version);
     }
 

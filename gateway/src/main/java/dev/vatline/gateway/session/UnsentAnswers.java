@@ -1,12 +1,12 @@
 package dev.vatline.gateway.session;
 
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The memory of the answers to POSTs that a node has made, and their callers have not read. A session that holds some first
@@ -38,8 +38,9 @@ public final class UnsentAnswers {
          */
         boolean hasRoomFor(long bytes) {
             long spareBytes = heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4 ? limitBytes / 2 : 0;
-            return bytes <= SMALL_BYTES || totalBytes.get() + bytes <= limitBytes + spareBytes
- || (spareBytes > 0 && makeRoom(bytes, limitBytes + spareBytes));
+            return bytes <= SMALL_BYTES
+                    || totalBytes.get() + bytes <= limitBytes + spareBytes
+                    || (spareBytes > 0 && makeRoom(bytes, limitBytes + spareBytes));
         }
     }
 

@@ -81,7 +81,8 @@ public final class WebSessions {
         public void leave(Request request, @Nullable HttpReply reply) {
             int bytes = reply instanceof HttpReply.Content content ? content.body().length : 0;
             count(bytes);
-            Runnable forget = answers.mayGiveWay(bytes, () -> loop.execute(() -> request.socket().close()));
+            Runnable forget = answers.mayGiveWay(
+                    bytes, () -> loop.execute(() -> request.socket().close()));
             var _ = request.answered().thenRun(() -> {
                 forget.run();
                 count(-bytes);

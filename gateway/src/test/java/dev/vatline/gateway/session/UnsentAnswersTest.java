@@ -1,22 +1,22 @@
 package dev.vatline.gateway.session;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsentAnswersTest {
     private static final int LIMIT_BYTES = 64 << 20;
     private static final int ANSWER_BYTES = 8 << 20;
 
-private long nowNanos;
-private final UnsentAnswers answers = new UnsentAnswers(LIMIT_BYTES, () -> nowNanos);
-private final List<Integer> closed = new ArrayList<>();
-private final List<Runnable> endings = new ArrayList<>();
+    private long nowNanos;
+    private final UnsentAnswers answers = new UnsentAnswers(LIMIT_BYTES, () -> nowNanos);
+    private final List<Integer> closed = new ArrayList<>();
+    private final List<Runnable> endings = new ArrayList<>();
 
     @Test
     void sessionsThatAreEachSmallAreHeldBackAndThenRefusedTogether() {

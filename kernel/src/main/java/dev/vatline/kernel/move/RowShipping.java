@@ -1,6 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.frame.MoveFrame.CopiedRow;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
@@ -320,8 +320,8 @@ public final class RowShipping {
     private long send(MoveOut move, byte[] key, Call call, boolean isFirstAdopted) {
         long sizeBytes = call.steps().sizeBytes() + sizeOf(protocol.handover.answersTo(call.steps()));
         Key row = Key.of(key);
-Call named = new LateIds(store, Space.of(key)).name(row.major(), row.minor(), call);
-move.last = protocol.handover.send(move.target, move.last, key, named, isFirstAdopted);
+        Call named = new LateIds(store, Space.of(key)).name(row.major(), row.minor(), call);
+        move.last = protocol.handover.send(move.target, move.last, key, named, isFirstAdopted);
         move.sentBytes += key.length + sizeBytes;
         return sizeBytes;
     }

@@ -23,14 +23,18 @@ public record LateIds(Store store, Space space) {
     private static final int MOST_HASHED_BYTES = 1024;
 
     public Mail nameMail(long owner, long index, Mail mail) {
-        return mail instanceof Mail.Delivery(Call call) && isDue(call) ? new Mail.Delivery(name(owner, index, call)) : mail;
+        return mail instanceof Mail.Delivery(Call call) && isDue(call)
+                ? new Mail.Delivery(name(owner, index, call))
+                : mail;
     }
 
     Frame nameFrame(long owner, long index, Frame frame) {
         if (frame instanceof Call call) {
             return name(owner, index, call);
         }
-        return frame instanceof MoveFrame.Queued(byte[] key, Call call) ? new MoveFrame.Queued(key, name(owner, index, call)) : frame;
+        return frame instanceof MoveFrame.Queued(byte[] key, Call call)
+                ? new MoveFrame.Queued(key, name(owner, index, call))
+                : frame;
     }
 
     public Call name(long owner, long index, Call call) {
@@ -38,7 +42,8 @@ public record LateIds(Store store, Space space) {
             return call;
         }
         long place = mix(mix(mix(store.raiseBits(), space.code()), owner), index);
-        var id = new CallId(mix(place, contentOf(call)), Names.of(store.kernel(), Names.FIRST_SERIAL, Names.Kind.RECORD));
+        var id = new CallId(
+                mix(place, contentOf(call)), Names.of(store.kernel(), Names.FIRST_SERIAL, Names.Kind.RECORD));
         Context old = call.context();
         var context = new Context(old.trace(), old.grant(), old.charge(), id);
         return new Call(call.target(), call.via(), call.tag(), call.lineage(), call.steps(), call.reply(), context);
@@ -51,6 +56,8 @@ public record LateIds(Store store, Space space) {
     /** A sender that a backup caught before its own raise can use a position again, for another call. */
     private static long contentOf(Call call) {
         Value message = call.steps().first().value();
-        return mix(call.target(), message.contentBytes() <= MOST_HASHED_BYTES ? message.hashCode() : message.contentBytes());
+        return mix(
+                call.target(),
+                message.contentBytes() <= MOST_HASHED_BYTES ? message.hashCode() : message.contentBytes());
     }
 }

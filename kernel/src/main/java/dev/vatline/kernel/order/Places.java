@@ -66,7 +66,8 @@ public final class Places {
         this.failures = failures;
         this.abandonments = abandonments;
         places = store.table(Space.PLACES, Place::write, handles::readPlace);
-        held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read), new LateIds(store, Space.HELD)::nameFrame);
+        held = new Queues<>(
+                store.table(Space.HELD, Frame::write, Frame::read), new LateIds(store, Space.HELD)::nameFrame);
         watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
         exports.impliedResolvers = this::enterResolver;
     }

@@ -1,13 +1,13 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Gate;
@@ -45,11 +45,11 @@ public final class Router {
     private final Abandonments abandonments;
     private final Pruning pruning;
     private final LateCharges lateCharges;
-private final LateIds lateIds;
+    private final LateIds lateIds;
     private long anomalies;
 
     Router(
-Store store,
+            Store store,
             Detours detours,
             Consumer<MoveFrame> moves,
             Links links,
@@ -59,7 +59,7 @@ Store store,
             Forwarding forwarding,
             Mailboxes mailboxes) {
         this.self = store.kernel();
-this.lateIds = new LateIds(store, Space.OUTBOXES);
+        this.lateIds = new LateIds(store, Space.OUTBOXES);
         this.detours = detours;
         this.moves = moves;
         this.homes = protocol.homes;

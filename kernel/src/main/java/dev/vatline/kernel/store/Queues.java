@@ -43,7 +43,7 @@ public final class Queues<V> {
 
     public V pop(long owner, Span span) {
         long index = span.head++;
-return naming.name(owner, index, Objects.requireNonNull(items.remove(owner, index)));
+        return naming.name(owner, index, Objects.requireNonNull(items.remove(owner, index)));
     }
     /** Puts an item at an index that its span already covers. */
     public void put(Key key, V item) {

@@ -24,7 +24,7 @@ import java.util.function.IntConsumer;
 public final class Store {
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
-private static final byte[] RAISE_KEY = {Space.HEADER.code(), 'I'};
+    private static final byte[] RAISE_KEY = {Space.HEADER.code(), 'I'};
     private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
@@ -100,11 +100,11 @@ private static final byte[] RAISE_KEY = {Space.HEADER.code(), 'I'};
 
     /** Random bits that were drawn when it left version 4, or zero. */
     public long raiseBits() {
-if (raiseBits == 0 && version >= Versions.SECOND) {
-byte[] row = rows.get(RAISE_KEY);
-raiseBits = row == null ? 0 : Decoder.whole(row, Decoder::number);
-}
-return raiseBits;
+        if (raiseBits == 0 && version >= Versions.SECOND) {
+            byte[] row = rows.get(RAISE_KEY);
+            raiseBits = row == null ? 0 : Decoder.whole(row, Decoder::number);
+        }
+        return raiseBits;
     }
 
     public void keepRaiseBits(long bits) {

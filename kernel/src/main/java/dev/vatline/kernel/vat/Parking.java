@@ -1,12 +1,12 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Queues;

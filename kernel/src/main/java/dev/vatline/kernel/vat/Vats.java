@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.LateIds;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.LateIds;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
 import dev.vatline.kernel.store.Agenda;
