@@ -82,7 +82,10 @@ public final class WebSessions {
             int bytes = reply instanceof HttpReply.Content content ? content.body().length : 0;
             count(bytes);
             Runnable forget = answers.mayGiveWay(
-                    bytes, () -> loop.execute(() -> request.socket().close()));
+                    bytes,
+                    () -> loop.execute(() -> {
+                        var _ = request.socket().close();
+                    }));
             var _ = request.answered().thenRun(() -> {
                 forget.run();
                 count(-bytes);
