@@ -36,7 +36,7 @@ record Bundle(long firstSequence, int frames, byte[] inline, List<LargeArray> ar
 
     /** What its chunks count as, from one of them on. */
     long costFrom(int chunk) {
-        return bytesFrom(chunk) + (long) frames * Costs.FRAME_BYTES;
+        return bytesFrom(chunk) + Skips.framesAmong(frames) * Costs.FRAME_BYTES;
     }
 
     List<Envelope> open(int sender, int receiver) {

@@ -22,7 +22,7 @@ record Chunk(long firstSequence, int frames, int index, int count, Part part) {
 
     /** What it takes of a grant. */
     long cost() {
-        return bytes().length + (isLast() ? (long) frames * Costs.FRAME_BYTES : 0);
+        return bytes().length + (isLast() ? Skips.framesAmong(frames) * Costs.FRAME_BYTES : 0);
     }
 
     void write(Encoder out) {

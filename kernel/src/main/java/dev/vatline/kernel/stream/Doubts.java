@@ -17,6 +17,7 @@ final class Doubts {
 
     private final Store store;
     private long count;
+    private long countAtOverride;
     private int lastTerm;
     private boolean isChanged;
 
@@ -27,6 +28,7 @@ final class Doubts {
             Decoder in = new Decoder(row);
             count = in.amount();
             lastTerm = in.count();
+            countAtOverride = in.remaining() > 0 ? in.amount() : 0;
         } else if (store.isNew()) {
             lastTerm = FIRST_TERM;
         }
@@ -46,6 +48,16 @@ final class Doubts {
         isChanged = true;
     }
 
+    void addOverride() {
+        add();
+        countAtOverride = count;
+    }
+
+    /** Whether an override has come since there were so many. */
+    boolean hasOverrideAfter(long doubts) {
+        return doubts < countAtOverride;
+    }
+
     /** Every new term is one: a leader cannot tell whether those that elected it have restarted on old disks. */
     void lead(int term) {
         if (term != lastTerm) {
@@ -58,8 +70,11 @@ final class Doubts {
     void seal() {
         if (isChanged && store.hasChanges()) {
             isChanged = false;
-            store.rowsToChange()
-                    .put(KEY, new Encoder().number(count).number(lastTerm).finish());
+            Encoder out = new Encoder().number(count).number(lastTerm);
+            if (countAtOverride > 0) {
+                out.number(countAtOverride);
+            }
+            store.rowsToChange().put(KEY, out.finish());
         }
     }
 }

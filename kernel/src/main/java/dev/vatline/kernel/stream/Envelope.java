@@ -78,6 +78,9 @@ public final class Envelope {
 
     /** Reads the frames of a bundle, which must be all that is left. */
     static List<Envelope> readAll(int sender, int receiver, long firstSequence, int frames, Decoder bundle) {
+        if (frames == Skips.POSITIONS) {
+            return List.of();
+        }
         return bundle.whole(in -> {
             List<Envelope> envelopes = new ArrayList<>();
             for (int i = 0; i < frames; i++) {

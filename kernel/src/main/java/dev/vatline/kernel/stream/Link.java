@@ -143,7 +143,7 @@ final class Link {
         long frames = 0;
         for (Chunk chunk : packet.chunks()) {
             cost += chunk.cost();
-            frames += chunk.isLast() ? chunk.frames() : 0;
+            frames += chunk.isLast() ? Skips.framesAmong(chunk.frames()) : 0;
             unreportedBytes += chunk.bytes().length;
         }
         grants.used(share, cost, frames, packet.wantedBytes(), nowMillis);
@@ -222,11 +222,18 @@ final class Link {
             probeMillis = outbox.passed() < outbox.sealed() ? nowMillis + settings.resendMillis() : NEVER;
         }
         long missing = outbox.acknowledged() + 1;
-        if (missing <= outbox.sealed() && !flight.mayCarry(missing) && !outbox.unsent.startsWith(missing)) {
+        if (missing <= outbox.sealed() && !isUnderWay(missing)) {
             resend(missing, nowMillis);
         } else if (isBlocked && (hasRoom() || maySendShared())) {
             transmitBy(nowMillis, true);
         }
+    }
+
+    /** A skip is acknowledged only with the bundle behind it. */
+    private boolean isUnderWay(long sequence) {
+        return flight.mayCarry(sequence)
+                || outbox.unsent.startsWith(sequence)
+                || (outbox.hasSkipAt(sequence) && isUnderWay(sequence + Skips.POSITIONS));
     }
 
     /** A frame that has just gone again in vain waits for the next probe, or a peer that refuses it would get it without end. */

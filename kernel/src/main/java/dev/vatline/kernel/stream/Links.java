@@ -10,6 +10,7 @@ import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -321,6 +322,14 @@ public final class Links {
         doubts.add();
     }
 
+    /** Has every link {@linkplain Skips skip} before its next frame, if this opening follows an override. */
+    private void skipOverridden() {
+        if (Restored.takeOverride(store)) {
+            touched.forEach(link -> link.seal(encoder, nowMillis));
+            doubts.addOverride();
+        }
+    }
+
     /** The last term in which the rows had changed, until {@link #lead}. Zero if that is not known. */
     public int lastTerm() {
         return doubts.lastTerm();
@@ -328,6 +337,7 @@ public final class Links {
 
     /** Notes this leader's term, and {@linkplain #doubt doubts} if the rows last changed in another. */
     public void lead(int term) {
+        skipOverridden();
         doubts.lead(term);
     }
 
@@ -425,7 +435,7 @@ public final class Links {
 
     public long unacknowledgedFrames() {
         return links.values().stream()
-                .mapToLong(link -> link.outbox.sent() - link.outbox.acknowledged())
+                .mapToLong(link -> Skips.framesAmong(link.outbox.sent() - link.outbox.acknowledged()))
                 .sum();
     }
 

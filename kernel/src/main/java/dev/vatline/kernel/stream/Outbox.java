@@ -133,6 +133,11 @@ final class Outbox {
     }
 
     Envelope post(int sender, long[] after, long flow) {
+        if (doubts.hasOverrideAfter(sealedDoubts) && unsealed.isEmpty()) {
+            fork();
+            keep(SendQueue.SHARED, Skips.from(sent + 1));
+            sent += Skips.POSITIONS;
+        }
         Envelope envelope = new Envelope(peer, Position.of(sender, ++sent), after, flow);
         unsealed.add(envelope);
         return envelope;
@@ -144,10 +149,7 @@ final class Outbox {
             return;
         }
         if (sealedDoubts < doubts.count()) {
-            sealedDoubts = doubts.count();
-            long lastStamp = forks.isEmpty() ? Fork.NONE : forks.getLast().stamp();
-            Fork fork = new Fork(Math.max(store.timeMillis(), lastStamp + 1), sealed());
-            forks = Stream.concat(forks.stream(), Stream.of(fork)).toList();
+            fork();
         }
         unsent.expect(unsealed, flyingCost, windowBytes, nowMillis);
         long first = sealed() + 1;
@@ -180,7 +182,7 @@ final class Outbox {
 
     /** Queues all that is unacknowledged again. */
     void rewind() {
-        long cost = backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES;
+        long cost = backlogBytes + Skips.framesAmong(sealed() - acknowledged) * Costs.FRAME_BYTES;
         unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
     }
 
@@ -203,6 +205,17 @@ final class Outbox {
         return frames;
     }
 
+    boolean hasSkipAt(long firstSequence) {
+        return sealed() - firstSequence >= Skips.POSITIONS && bundle(firstSequence).frames() == Skips.POSITIONS;
+    }
+
+    private void fork() {
+            sealedDoubts = doubts.count();
+            long lastStamp = forks.isEmpty() ? Fork.NONE : forks.getLast().stamp();
+            Fork fork = new Fork(Math.max(store.timeMillis(), lastStamp + 1), sealed());
+            forks = Stream.concat(forks.stream(), Stream.of(fork)).toList();
+    }
+
     private Bundle bundle(long firstSequence) {
         return Objects.requireNonNull(bundles.peek(peer, firstSequence));
     }
@@ -217,7 +230,11 @@ final class Outbox {
             bundle = new Bundle(first, frames, new byte[0], List.copyOf(arrays));
             arrays.clear();
         }
-        bundles.add(peer, first, bundle);
+        keep(queue, bundle);
+    }
+
+    private void keep(long queue, Bundle bundle) {
+        bundles.add(peer, bundle.firstSequence(), bundle);
         backlogBytes += bundle.sizeBytes();
         unsent.add(queue, bundle);
         if (queue != SendQueue.SHARED) {

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an override has given up is never held against its kernel again. */
 class OverriddenPastTest {
@@ -51,6 +52,8 @@ class OverriddenPastTest {
 
     interface Scribe extends Remote {
         Promise<Boolean> dictate(String line);
+
+        Diary diary();
     }
 
     static final class Typist extends Durable<Void> implements Scribe {
@@ -64,6 +67,11 @@ class OverriddenPastTest {
         public Promise<Boolean> dictate(String line) {
             diary.write(line);
             return Promise.of(true);
+        }
+
+        @Override
+        public Diary diary() {
+            return diary;
         }
     }
 
@@ -214,6 +222,89 @@ class OverriddenPastTest {
         world.run(A_WHILE);
 
         assertArrivedOrStopped(diary);
+    }
+
+    @Test
+    void aLostFrameDoesNotStandInForANewOneInAThirdKernelsFence() {
+        assertThat(followACallAfterOverrides(1)).isEqualTo("before");
+    }
+
+    @Test
+    @ExpectedToFail(value = "both histories skip the same positions", withExceptions = AssertionError.class)
+    void norDoesItIfTheSameFolderIsOverriddenTwice() {
+        assertThat(followACallAfterOverrides(2)).isEqualTo("before");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an override skips positions", withExceptions = AssertionError.class)
+    void norDoesItIfTheKeepersMissThatTheFolderIsOld() {
+        assertThat(followACallAfterOverrides(0)).isEqualTo("before");
+    }
+
+    @Test
+    void aThirdKernelFollowsACallAfterAnOverrideThatLostNoFrame() {
+        Supplier<String> diary = startDiary(3);
+        Map<SimulatedNode, Image> old = saveDisks();
+        makeCallsToLose();
+        putBack(old);
+        override();
+        dictateUnheardAndFollow();
+
+        assertThat(diary.get()).isEqualTo("afterlast");
+    }
+
+    @Test
+    void aLinksFirstCallAfterAnOverrideMayBeLarge() {
+        Supplier<String> diary = startDiary(3);
+        Map<SimulatedNode, Image> old = saveDisks();
+        makeCallsToLose();
+        putBack(old);
+        override();
+        dictate("x".repeat(900_000));
+
+        assertThat(diary.get().length()).isEqualTo(900_000);
+        world.settle();
+    }
+
+    /** The diary can never get "after", and so must not get "last". */
+    private String followACallAfterOverrides(int overrides) {
+        Supplier<String> diary = startDiary(3);
+        world.run(A_WHILE);
+        awaitCheckIn();
+        Map<SimulatedNode, Image> old = saveDisks();
+        if (overrides == 2) {
+            makeCallsToLose();
+            putBack(old);
+            override();
+        }
+        try (Client client = client()) {
+            Scribe aide = client.lookup("aide", Scribe.class);
+            for (int call = 0; call < LOST_CALLS; call++) {
+                var _ = aide.dictate("");
+            }
+            client.await(aide.dictate("before"));
+        }
+        world.run(overrides == 0 ? Duration.ofMillis(200) : A_WHILE);
+        putBack(old);
+        if (overrides > 0) {
+            override();
+        }
+        dictateUnheardAndFollow();
+        return diary.get();
+    }
+
+    private void dictateUnheardAndFollow() {
+        Client third = world.clientProcess("third", "south", options -> options.onKernel(6))
+                .client();
+        Scribe aide = third.await(third.lookup("aide", Scribe.class));
+        Cut east = world.isolate("east");
+        third.await(aide.dictate("after"));
+        third.await(aide.diary()).write("last");
+        Cut west = world.isolate("west");
+        east.mend();
+        world.run(A_WHILE);
+        west.mend();
+        world.run(A_WHILE);
     }
 
     @Test
