@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has the node that leads the map collect cycles at intervals. It keeps nothing, so two of them at once do no harm. */
+/** Has the node that leads the map, or else the first that answers, collect cycles at intervals. It keeps nothing, so two of them at once do no harm. */
 final class CycleCollector {
     private static final Logger LOG = LoggerFactory.getLogger(CycleCollector.class);
 
@@ -41,9 +41,10 @@ final class CycleCollector {
         loop.execute(() -> loop.schedule(
                 intervalNanos,
                 () -> node.report(report -> {
-                    if (report.replicas().stream()
-                            .anyMatch(replica -> replica.group() == Charter.KEEPERS && replica.isServing())) {
-                        Thread.ofPlatform().name("vatline-cycles").daemon().start(this::collect);
+                    boolean leadsMap = report.replicas().stream()
+                            .anyMatch(replica -> replica.group() == Charter.KEEPERS && replica.isServing());
+                    if (leadsMap || (report.node() >= 0 && node.isMapSilent())) {
+                        Thread.ofPlatform().name("vatline-cycles").daemon().start(() -> collect(leadsMap, report.node()));
                     } else {
                         node.skippedSearch = Optional.empty();
                         rest();
@@ -51,9 +52,13 @@ final class CycleCollector {
                 })));
     }
 
-    private void collect() {
+    private void collect(boolean leadsMap, int self) {
         try {
             Probe probe = new Probe(node.administration(), CycleCollector::await, (_, _) -> {});
+            if (!leadsMap && !probe.standsInForMap(self)) {
+                node.skippedSearch = Optional.empty();
+                return;
+            }
             var search = new Cycles.Search(
                     new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
             Cycles found = Cycles.collect(probe, search, SHOWN);

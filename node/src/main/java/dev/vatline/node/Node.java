@@ -261,6 +261,10 @@ public final class Node implements Acceptor {
         return self.isAlone();
     }
 
+    boolean isMapSilent() {
+        return map.isMapSilent();
+    }
+
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
         shards.<NodeReport>ask(

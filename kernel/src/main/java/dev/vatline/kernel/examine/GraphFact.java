@@ -1,9 +1,9 @@
 package dev.vatline.kernel.examine;
 
 import dev.vatline.kernel.store.Key;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** What one row of a consistent cut says about which objects are alive, or what waits for what. See {@link ObjectGraph} and {@link WaitGraph}. */
 public sealed interface GraphFact {
@@ -42,7 +42,7 @@ public sealed interface GraphFact {
     }
 
     /** What must be assumed beside this fact if a cut lacks some kernels, since the frames in those cannot be seen. */
-    default Optional<Alive> doubtWithout(List<Integer> absent) {
+    default Optional<Alive> doubtWithout(Predicate<Integer> absent) {
         return switch (this) {
             case Held held when leadsThrough(held.ways, absent) -> Optional.of(new Alive(held.name));
             case Waits waits when leadsThrough(waits.ways, absent) -> Optional.of(new Alive(waits.node.major()));
@@ -50,7 +50,7 @@ public sealed interface GraphFact {
         };
     }
 
-    private static boolean leadsThrough(Optional<List<Integer>> ways, List<Integer> kernels) {
-        return ways.isPresent() && !Collections.disjoint(ways.get(), kernels);
+    private static boolean leadsThrough(Optional<List<Integer>> ways, Predicate<Integer> kernels) {
+        return ways.isPresent() && ways.get().stream().anyMatch(kernels);
     }
 }

@@ -110,14 +110,22 @@ final class GraphCut implements AutoCloseable {
 
     /** A kernel that was added during the cut could hold references. So could a lost one, until its repairs. */
     private void checkKernels() {
+        ClusterMap map = probe.searchesWithoutMap() ? probe.newestMapAmong(terms) : confirmedMap();
+        if (!map.unrepaired().isEmpty() || !map.liveKernelIds().equals(probe.kernels())) {
+            throw new IllegalStateException("the cluster is gaining or abandoning kernels");
+        }
+    }
+
+    private ClusterMap confirmedMap() {
         if (!(probe.ask(Charter.KEEPERS, new AdminRequest.ReadCharter())
                 instanceof AdminReply.Chartered(Charter charter))) {
             throw new IllegalStateException("the map has no leader");
         }
-        ClusterMap map = charter.map();
-        if (!map.unrepaired().isEmpty() || !map.liveKernelIds().equals(probe.kernels())) {
-            throw new IllegalStateException("the cluster is gaining or abandoning kernels");
-        }
+        return charter.map();
+    }
+
+    private boolean isLeftOut(int kernel) {
+        return absent.contains(kernel) || probe.mayBeUnlisted(kernel);
     }
 
     private boolean take(int kernel, AdminReply reply) {
@@ -128,7 +136,7 @@ final class GraphCut implements AutoCloseable {
         }
         for (GraphFact fact : part.facts()) {
             add(kernel, fact);
-            fact.doubtWithout(absent).ifPresent(doubt -> add(kernel, doubt));
+            fact.doubtWithout(this::isLeftOut).ifPresent(doubt -> add(kernel, doubt));
         }
         rowsRead.merge(kernel, (long) part.rows(), Long::sum);
         probe.noteRows(part.rows());

@@ -16,6 +16,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.QuestionQueue;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
@@ -374,6 +375,33 @@ public final class Probe {
     /** Whether every node can take part in a search that lacks some kernels. */
     boolean maySearchInPart() {
         return reports.clusterVersion() >= Versions.SECOND;
+    }
+
+    boolean searchesWithoutMap() {
+        return maySearchInPart() && health.lead(Charter.KEEPERS) == null;
+    }
+
+    /** Whether a node searches in place of the map's leader, as the first of those that answer. */
+    public boolean standsInForMap(int node) {
+        return searchesWithoutMap() && reports.nodes().stream().allMatch(other -> other.node() >= node);
+    }
+
+    /** Whether a later map than the probe's may have added a kernel of this number. */
+    boolean mayBeUnlisted(int kernel) {
+        return kernel >= reports.map().kernels().size() && searchesWithoutMap();
+    }
+
+    /**
+     * The probe's map, once the leaders of these terms have shown that they have no later one. A node takes no packet from a
+     * kernel that its map lacks, so they have heard from none that it does not list.
+     */
+    ClusterMap newestMapAmong(Map<Integer, Integer> terms) {
+        AdminReply.Reports now = status();
+        if (!new Health(now).terms().entrySet().containsAll(terms.entrySet())
+                || now.nodes().stream().anyMatch(node -> node.mapVersion() > reports.map().version())) {
+            throw new IllegalStateException("the map has no leader, and the cluster is changing");
+        }
+        return reports.map();
     }
 
     /** Asks these kernels nothing more. */

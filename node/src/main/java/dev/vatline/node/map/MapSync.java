@@ -107,6 +107,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private boolean hasRoomyFile;
+    private volatile boolean isMapSilent;
     private int unansweredCheckIns;
     private int lastDismissed = -1;
     private long dismissAgainMillis = Long.MIN_VALUE;
@@ -273,6 +274,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                     self.setKeepersEra(self.keepersEra() + 1);
                 }
                 unansweredCheckIns = 0;
+                isMapSilent = false;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
@@ -383,6 +385,11 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         }
     }
 
+    /** Whether the last check-in went unanswered. Any thread may ask. */
+    public boolean isMapSilent() {
+        return isMapSilent;
+    }
+
     /** Checks in early, because something suggests that there is a newer charter. */
     void refresh() {
         if (loop.steadyMillis() >= refreshAgainMillis) {
@@ -445,6 +452,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 save();
             });
             if (unansweredCheckIns > 0) {
+                isMapSilent = true;
                 self.setAllKeepersUp(false);
                 askPeers(unansweredCheckIns - 1);
                 if (self.id() != ClusterMap.NOBODY

@@ -147,6 +147,25 @@ class CycleCollectionTest {
         assertAllGoneAfter(1);
     }
 
+    @Test
+    void aSearchNeedsNoLeaderOfTheMap() {
+        startWithLoneReplicas(5);
+        Ring held = ringOf(1, 2);
+        client.release(ringOf(1, 2));
+        world.settle();
+        assertThat(probe(operator).standsInForMap(0)).isFalse();
+        world.node("east-0").crash();
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(collect(operator)).isEqualTo(2);
+        assertThat(List.of(1, 2, 3)).filteredOn(probe(operator)::standsInForMap).containsExactly(1);
+
+        world.heal();
+        held.pass(baton(4, 0));
+        client.release(held);
+        assertAllGoneAfter(1);
+    }
+
     /** The call goes to the old home of its target, and from there to that vat's birth kernel, which is 2. */
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
