@@ -138,6 +138,7 @@ final class Machine implements Kernel {
     public void lead(int term, IntPredicate isOverriddenSince, IntPredicate isRestartedSince) {
         if (isOverriddenSince.test(protocol.links.lastTerm())) {
             Restored.skipOverridden(store);
+            protocol.links.skipOverridden();
         } else if (isRestartedSince.test(protocol.links.lastTerm())) {
             Restored.skipUnwitnessed(store);
         }

@@ -44,7 +44,10 @@ final class CycleCollector {
                     boolean leadsMap = report.replicas().stream()
                             .anyMatch(replica -> replica.group() == Charter.KEEPERS && replica.isServing());
                     if (leadsMap || (report.node() >= 0 && node.isMapSilent())) {
-                        Thread.ofPlatform().name("vatline-cycles").daemon().start(() -> collect(leadsMap, report.node()));
+                        Thread.ofPlatform()
+                                .name("vatline-cycles")
+                                .daemon()
+                                .start(() -> collect(leadsMap, report.node()));
                     } else {
                         node.skippedSearch = Optional.empty();
                         rest();

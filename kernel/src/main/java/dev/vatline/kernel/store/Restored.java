@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.base.Versions;
 
 /** The one row that a restore adds. The kernel that finds it ends its clients' incarnations, and leaves a mark in its place. */
 public final class Restored {
@@ -24,9 +23,6 @@ public final class Restored {
 
     private static final byte[] KEY = {Space.HEADER.code(), 1};
     private static final byte[] MARK = {Space.HEADER.code(), 'R'};
-
-    /** Lasts only until the links take it, in the same step. */
-    private static final byte[] OVERRIDDEN = {Space.HEADER.code(), 'o'};
 
     private Restored() {}
 
@@ -56,24 +52,12 @@ public final class Restored {
         return row != null;
     }
 
-    /** Whether {@link #skipOverridden} has just run, at a version in which links can skip too. It is true once. */
-    public static boolean takeOverride(Store store) {
-        boolean isOverridden = store.rows().get(OVERRIDDEN) != null;
-        if (isOverridden) {
-            store.rowsToChange().delete(OVERRIDDEN);
-        }
-        return isOverridden;
-    }
-
     public static boolean hasBeen(Store store) {
         return store.rows().get(MARK) != null;
     }
 
     /** Skips in the same way past the serial numbers of any commits that an override has given up. */
     public static void skipOverridden(Store store) {
-        if (store.version() >= Versions.SECOND) {
-            store.rowsToChange().put(OVERRIDDEN.clone(), new byte[1]);
-        }
         skip(store, store.foundMillis() == 0 ? startOfQuarter(store.timeMillis()) : store.foundMillis());
     }
 

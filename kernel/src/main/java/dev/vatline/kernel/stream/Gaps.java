@@ -31,7 +31,9 @@ final class Gaps {
     long firstMissing(int sender, long otherwise) {
         Map.Entry<Long, Long> gap = firstByLast.isEmpty() ? null : firstByLast.ceilingEntry(Position.of(sender, 0));
         // A gap that has shrunk to skips alone lacks no frame.
-        while (gap != null && Position.sender(gap.getKey()) == sender && Skips.framesAmong(gap.getKey() - gap.getValue() + 1) == 0) {
+        while (gap != null
+                && Position.sender(gap.getKey()) == sender
+                && Skips.framesAmong(gap.getKey() - gap.getValue() + 1) == 0) {
             gap = firstByLast.higherEntry(gap.getKey());
         }
         return gap != null && Position.sender(gap.getKey()) == sender ? Position.sequence(gap.getValue()) : otherwise;

@@ -18,7 +18,10 @@ public final class LinkFacts {
             case LINKS -> {
                 Outbox.Marks marks = Outbox.Marks.read(in);
                 yield List.of(new Fact.Outgoing(
-                        peer, Skips.framesAmong(marks.sent() - marks.acknowledged()), marks.backlogBytes(), links.stalledMillis(peer)));
+                        peer,
+                        Skips.framesAmong(marks.sent() - marks.acknowledged()),
+                        marks.backlogBytes(),
+                        links.stalledMillis(peer)));
             }
             case ARRIVALS -> List.of(new Fact.Incoming(peer, links.received(peer)));
             case OUTBOXES ->

@@ -3,6 +3,7 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
@@ -10,7 +11,6 @@ import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -322,9 +322,9 @@ public final class Links {
         doubts.add();
     }
 
-    /** Has every link {@linkplain Skips skip} before its next frame, if this opening follows an override. */
-    private void skipOverridden() {
-        if (Restored.takeOverride(store)) {
+    /** Has every link {@linkplain Skips skip} before its next frame, if all peers can read that. */
+    public void skipOverridden() {
+        if (store.version() >= Versions.SECOND) {
             touched.forEach(link -> link.seal(encoder, nowMillis));
             doubts.addOverride();
         }
@@ -337,7 +337,6 @@ public final class Links {
 
     /** Notes this leader's term, and {@linkplain #doubt doubts} if the rows last changed in another. */
     public void lead(int term) {
-        skipOverridden();
         doubts.lead(term);
     }
 

@@ -206,14 +206,15 @@ final class Outbox {
     }
 
     boolean hasSkipAt(long firstSequence) {
-        return sealed() - firstSequence >= Skips.POSITIONS && bundle(firstSequence).frames() == Skips.POSITIONS;
+        return sealed() - firstSequence >= Skips.POSITIONS
+                && bundle(firstSequence).frames() == Skips.POSITIONS;
     }
 
     private void fork() {
-            sealedDoubts = doubts.count();
-            long lastStamp = forks.isEmpty() ? Fork.NONE : forks.getLast().stamp();
-            Fork fork = new Fork(Math.max(store.timeMillis(), lastStamp + 1), sealed());
-            forks = Stream.concat(forks.stream(), Stream.of(fork)).toList();
+        sealedDoubts = doubts.count();
+        long lastStamp = forks.isEmpty() ? Fork.NONE : forks.getLast().stamp();
+        Fork fork = new Fork(Math.max(store.timeMillis(), lastStamp + 1), sealed());
+        forks = Stream.concat(forks.stream(), Stream.of(fork)).toList();
     }
 
     private Bundle bundle(long firstSequence) {

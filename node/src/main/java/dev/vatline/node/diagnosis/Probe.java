@@ -398,7 +398,8 @@ public final class Probe {
     ClusterMap newestMapAmong(Map<Integer, Integer> terms) {
         AdminReply.Reports now = status();
         if (!new Health(now).terms().entrySet().containsAll(terms.entrySet())
-                || now.nodes().stream().anyMatch(node -> node.mapVersion() > reports.map().version())) {
+                || now.nodes().stream()
+                        .anyMatch(node -> node.mapVersion() > reports.map().version())) {
             throw new IllegalStateException("the map has no leader, and the cluster is changing");
         }
         return reports.map();
