@@ -10,6 +10,8 @@ Found by: a model that operated real nodes.
 
 That option had been passed over, as each waiting worker would poll or need a new queue. But the table of stalls is that queue, and moves, surveys and "resolution first" already know it. One alarm for the vat drives it.
 
+An object that is made during a round waits for the next. An independent test showed that a chain of new workers otherwise starved every older sender.
+
 A stall's steps go before its calls, and a loop of sending steps always has one waiting. So a stall that is served notes which steps are ahead of its first call.
 
 **Cost.** Each such turn's code runs at least twice. Those that wait are counted among the turns that wait behind parked ones. A call to an object whose own turn waits still follows it.

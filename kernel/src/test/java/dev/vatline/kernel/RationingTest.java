@@ -77,9 +77,22 @@ class RationingTest {
         assertThat(millisToPing()).isLessThan(2000);
     }
 
+    @Test
+    void anOldSenderIsServedThoughEachWorkerMakesTheNext() {
+        script.on("work", play -> {
+            send(play);
+            play.tell(play.makeObject(), "work", play.argument(0));
+        });
+        script.on("ping", this::send);
+        client.ask(ann, "hire 1", dam.promise());
+        script.rig.clock.runUntil("it was near the cap", () -> sends > 50);
+
+        assertThat(millisToPing()).isLessThan(2000);
+    }
+
     private long millisToPing() {
         long startMillis = script.rig.clock.wallMillis();
-        client.ask(ann, "ping");
+        client.ask(ann, "ping", dam.promise());
         return script.rig.clock.wallMillis() - startMillis;
     }
 

@@ -23,7 +23,8 @@ import java.util.function.LongPredicate;
  */
 public final class Rationing {
     /** One pass through a vat's stalls. */
-    private static final class Round {
+    private final class Round {
+        final long startSerial = store.nextSerial();
         long pausedUntilMillis;
         long fromObject;
         boolean needsAnother;
@@ -91,7 +92,9 @@ public final class Rationing {
         } else {
             round.fromObject = next[0] + 1;
             round.isServing = true;
-            round.needsAnother |= serve.test(next[0]);
+            // New objects would otherwise keep a round from ending.
+            boolean isNew = Names.maker(next[0]) == store.kernel() && Names.serial(next[0]) >= round.startSerial;
+            round.needsAnother |= isNew || serve.test(next[0]);
             round.isServing = false;
         }
         if (!isPaused(round)) {
