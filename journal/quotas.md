@@ -40,7 +40,7 @@ Large tables are estimated from one row in 16, which is poor when rows differ mu
 The first version treated a refusal like any failure, and the test's disk filled all the same, after 36 calls. A failed call is kept for a retry, which stores the very bytes that were refused.
 So such a call is not kept: if its caller never looks, only its failure is listed. A one-way call is parked instead.
 
-A call that throws for its own reasons may use a reserve of half the quota. Past that it is treated as a refused one, if it has a caller to tell. A one-way call has none:
+A call that throws for its own reasons is always kept. Its caller may never look, and a one-way call has none:
 
 | A one-way call that throws in a full vat | What is wrong with it |
 |---|---|

@@ -6,8 +6,8 @@ Found by: a review of changed tests, and an independent test of quotas on a real
 
 **Cause.** Parking was meant to save the room of the kept message. It saved none, since the calls behind it wait on the same disk.
 
-**Fix.** A one-way call that throws is always kept. One with a caller to tell has a reserve of half the quota. A first version measured that from the quota alone, so a vat whose quota was set far below its size kept none. [Quotas](../quotas.md#what-a-full-vat-does) has the options.
+**Fix.** A call that throws is always kept, so the vat can pass its quota. That is a known issue, and [quotas](../quotas.md#what-a-full-vat-does) has the options.
 
-**Cost.** Past that reserve, a failure whose caller never looks is listed, but cannot be retried.
+For a while those with callers had only a reserve of half the quota. An independent test then found a vat with many timers that kept not even its first, so a retry of all failures paid 11 of 1,111.
 
-**Tests.** `FullVatTest.failedOneWayCallsAreAllKept*`, `keptFailures*`, `aFullVatKeepsSomeUnseen*`. `failedOneWayCallsStopAtTheQuota` is expected to fail.
+**Tests.** `FullVatTest.failedOneWayCallsAreAllKept*` and `aFullVatKeepsSomeUnseen*`. `keptFailures*` and `failedOneWayCallsStop*` are expected to fail.

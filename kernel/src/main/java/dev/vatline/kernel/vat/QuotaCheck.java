@@ -69,20 +69,6 @@ record QuotaCheck(
         }
     }
 
-    /**
-     * Whether a vat can keep a failed call for a retry, in case its caller never looks. Such calls have a reserve of half its quota.
-     * They are counted among its steps, so one that is far past its quota keeps as many as would fit if all its steps were like this call.
-     */
-    boolean canKeep(Vat vat, long messageBytes) {
-        long bytes = Growth.ITEM_BYTES + messageBytes;
-        long steps = sizes.continuations(vat.id);
-        if ((messageBytes <= Growth.SMALL_BYTES && steps < FREE_STEPS / 2) || refusal(vat, bytes) == null) {
-            return true;
-        }
-        long quotaBytes = surroundings.quotaBytes(vat.name, kernel);
-        return Math.min(weight(vat) + bytes - quotaBytes, (steps + 1) * bytes) <= quotaBytes / 2;
-    }
-
     private boolean isFree(Vat vat, Growth growth) {
         boolean areStepsFree = sizes.continuations(vat.id) < FREE_STEPS && growth.stepBytes <= Growth.SMALL_BYTES;
         // A step that was saved for nothing must not pay for state.

@@ -222,7 +222,6 @@ public final class Turns {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
                 && !Errors.isOverQuota(failure, vat.name)
-                && mayKeep(vat, call)
                 && failures.failAndKeep(vat, call, null, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
@@ -263,12 +262,6 @@ public final class Turns {
             // As for a one-way call, a promise that it returns may yet fail.
             protocol.sending.answer(vat.id, continuation.asCall(), turn.outcome(), actor.trace());
         }
-    }
-
-    /** A call with nobody to tell is always kept, since nothing else could repeat it. */
-    private boolean mayKeep(Vat vat, Call call) {
-        return protocol.replies.stillWanted(call.reply()).equals(Reply.NONE)
-                || quotas.canKeep(vat, call.steps().sizeBytes());
     }
 
     private static boolean savesStep(Turn turn) {
@@ -382,13 +375,13 @@ public final class Turns {
             return !lacksHeap;
         }
 
-        /** The acts of a turn that would only load and save the object, and the rows that this one enlarges. They are never applied. */
+        /** The acts of a turn that would only load and save the object, and the rows that this one enlarges or may have moved. They are never applied. */
         private List<Act> upgrade(Turn turn) {
             List<byte[]> enlarged = new ArrayList<>();
             for (Act act : turn.acts()) {
                 if (act instanceof Act.Put put && put.object() == object()) {
                     Value old = row(put.key());
-                    if (old != null && Growth.weigh(put.row()) > Growth.weigh(old)) {
+                    if (old != null && (put.row() == null || Growth.weigh(put.row()) > Growth.weigh(old))) {
                         enlarged.add(put.key());
                     }
                 }

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.programs;
 
+import dev.vatline.api.Promise;
+import org.junit.jupiter.api.BeforeEach;
+import dev.vatline.api.Remote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,13 +24,14 @@ class UpgradedRowsTest {
     private static final String SOURCE = """
             package dev.vatline.simulator.programs;
             import dev.vatline.api.*;
-            interface Till extends Remote { Promise<Long> add(long cents); Promise<Void> spin(); }
+            interface Till extends Remote { Promise<Long> add(long cents); Promise<Void> spin(); Promise<Void> rename(); }
             class Bank extends Durable<Void> implements Till {
               final Table<String, Account> accounts = table();
               final Table<Integer, byte[]> padding = table();
               public Promise<Long> add(long cents) {
                 return Promise.of(accounts.update("ann", new Account(0), old -> new Account(old.cents() + cents)).cents());
               }
+              public Promise<Void> rename() { accounts.put("bob", accounts.get("ann")); accounts.remove("ann"); return Promise.done(); }
               public Promise<Void> spin() { padding.put(0, new byte[200_000]); return Promise.done(); }
             }
             """;
@@ -35,12 +39,18 @@ class UpgradedRowsTest {
     @TempDir
     Path folder;
 
-    @Test
-    void aFullVatCanUpdateARowThatHasGainedAComponent() throws IOException {
-        World world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
-        Client client = world.client("east");
+    interface Renamer extends Remote {
+        Promise<Void> rename();
+    }
+
+    private final World world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+    private final Client client = world.client("east");
+    private Till bank;
+
+    @BeforeEach
+    void fillAndUpgrade() throws IOException {
         world.deploy("bank", compile("first", "record Account(long cents) {}"));
-        Till bank = client.await(client.create(
+        bank = client.await(client.create(
                 "bank",
                 Till.class,
                 Blueprint.of("dev.vatline.simulator.programs.Bank").fromProgram("bank")));
@@ -53,7 +63,17 @@ class UpgradedRowsTest {
         world.upgrade(
                 "bank",
                 compile("second", "record Account(long cents, long reserved) { Account(long c) { this(c, 0); } }"));
+    }
 
+    @Test
+    void aFullVatCanMoveARowThatHasGainedAComponent() {
+        client.await(client.lookup("bank", Renamer.class).rename());
+
+        assertThatThrownBy(() -> client.await(bank.add(1))).hasMessageStartingWith("OverQuota");
+    }
+
+    @Test
+    void aFullVatCanUpdateARowThatHasGainedAComponent() {
         assertThatThrownBy(() -> client.await(bank.add(1L << 50))).hasMessageStartingWith("OverQuota");
         assertThat(client.await(bank.add(100))).isEqualTo(5100);
         assertThatThrownBy(() -> client.await(bank.add(1L << 50))).hasMessageStartingWith("OverQuota");
