@@ -10,4 +10,4 @@ Found by: a review of changed tests, and an independent test of quotas on a real
 
 For a while those with callers had only a reserve of half the quota. An independent test then found a vat with many timers that kept not even its first, so a retry of all failures paid 11 of 1,111.
 
-**Tests.** `FullVatTest.failedOneWayCallsAreAllKept*` and `aFullVatKeepsSomeUnseen*`. `keptFailures*` and `failedOneWayCallsStop*` are expected to fail.
+**Tests.** `FullVatTest.failedOneWayCallsAreAllKept*` and `aFullVatKeepsItsUnseen*`. `keptFailures*` and `failedOneWayCallsStop*` are expected to fail.

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Promise;
@@ -189,6 +190,15 @@ class UntypedRecordsTest {
         switchAt(100, WITH_FEE);
 
         assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=5, fee=0]]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a result does not name its classes", withExceptions = AssertionError.class)
+    void oneThatCameAsAResultIsMigrated() {
+        bench.ask(object, "keepResult", oldQuote());
+        switchAt(100, CENTS);
+
+        assertThatNoException().isThrownBy(() -> show(bench.ask(object, "kept")));
     }
 
     @Test

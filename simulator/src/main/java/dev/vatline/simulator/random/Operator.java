@@ -170,7 +170,7 @@ final class Operator {
         if (mover == null) {
             return;
         }
-        mover.finish();
+        mover.finish(this::acceptNewFolders);
         stays.putAll(mover.stays());
         if (retiring != null) {
             retiring.finishAfterLoss();
@@ -203,7 +203,7 @@ final class Operator {
             world.heal();
         }
         if (mover != null) {
-            mover.finish();
+            mover.finish(this::acceptNewFolders);
         }
         if (retiring != null) {
             retiring.awaitAnswers();
@@ -405,6 +405,12 @@ final class Operator {
             world.run(Duration.ofSeconds(1));
         }
         throw world.failure("the cluster never became healthy: " + problems);
+    }
+
+    /** A kernel can wait for this: see WholeMoveTest. */
+    private void acceptNewFolders() {
+        AdminClient admin = admin();
+        NewFolders.accept(world, admin, world.await(admin.ask(new AdminRequest.Status())));
     }
 
     /** The new node is in the zone of the other, so that it can take its place. */

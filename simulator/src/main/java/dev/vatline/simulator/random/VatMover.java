@@ -67,8 +67,11 @@ final class VatMover {
         return stays;
     }
 
-    void finish() {
+    void finish(Runnable ifHeldUp) {
         isFinishing = true;
+        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), Duration.ofMinutes(5))) {
+            ifHeldUp.run();
+        }
         unfinished.forEach(world::await);
         client.close();
     }

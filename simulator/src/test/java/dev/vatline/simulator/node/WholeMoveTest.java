@@ -22,17 +22,18 @@ class WholeMoveTest {
     void loseATarget() {
         operator.awaitHealthy();
         world.run(Duration.ofSeconds(10));
-        List<SimulatedNode> holders = world.map().kernel(kernel).replicas().stream().map(world.nodes()::get).toList();
+        List<SimulatedNode> holders = world.map().kernel(kernel).replicas().stream()
+                .map(world.nodes()::get)
+                .toList();
         holders.forEach(node -> node.delaySyncs(Duration.ofMillis(500)));
         holders.forEach(node -> operator.amend(new Amendment.Drain(node.name())));
         world.runUntil(() -> world.map().kernel(kernel).leaving().size() == 3);
         target = world.nodes().get(world.map().kernel(kernel).replicas().getFirst());
-        world.run(Duration.ofMillis(Long.getLong("ms", 1000)));
+        world.run(Duration.ofSeconds(1));
         world.losePower();
         target.destroy();
         world.heal();
         world.run(Duration.ofMinutes(1));
-        System.out.println(world.map().kernel(kernel) + " " + target + operator.health().problems());
     }
 
     @Test
@@ -44,7 +45,9 @@ class WholeMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new folder opens no such replica, and the others wait for it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a new folder opens no such replica, and the others wait for it",
+            withExceptions = AssertionError.class)
     void itServesBeforeThatToo() {
         assertThat(operator.health().lead(kernel)).isNotNull();
     }

@@ -230,7 +230,7 @@ class FullVatTest {
     }
 
     @Test
-    void aFullVatKeepsSomeUnseenFailuresForARetryAndListsThemAll() {
+    void aFullVatKeepsItsUnseenFailuresForARetry() {
         limit("archive", QUOTA_BYTES);
         IntStream.range(0, QUOTA_BYTES / PAGE_BYTES)
                 .forEach(number -> client.await(archive.file(number, page(number))));
@@ -244,7 +244,7 @@ class FullVatTest {
 
         List<Unobserved> failures = world.kernel(0).failures();
         assertThat(failures.stream().mapToLong(Unobserved::times).sum()).isEqualTo(unseen.size());
-        assertThat(failures).filteredOn(it -> it.object() != Names.NONE).hasSize(2);
+        assertThat(failures).filteredOn(it -> it.object() != Names.NONE).hasSameSizeAs(unseen);
     }
 
     @Test

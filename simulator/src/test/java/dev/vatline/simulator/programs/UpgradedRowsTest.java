@@ -1,12 +1,11 @@
 package dev.vatline.simulator.programs;
 
-import dev.vatline.api.Promise;
-import org.junit.jupiter.api.BeforeEach;
-import dev.vatline.api.Remote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +43,8 @@ class UpgradedRowsTest {
         Promise<Void> rename();
     }
 
-    private final World world = World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
+    private final World world =
+            World.plan().regions("east").nodesPerRegion(1).replicas(1).start();
     private final Client client = world.client("east");
     private Till bank;
 
