@@ -8,7 +8,7 @@ Found by: independent tests of backups, and a record of clients' calls on real n
 
 **Fix.** Such a failure has "after a restore" in its origin, and no call that it fails is `NOT_RUN`. The origin already crosses promises, kernels and vats' rows, so no format changes. A promise's kernel cannot tell who dropped its resolver, so a restored cluster marks every `ResolverDropped`.
 
-An error that the client or the service itself throws is not marked: that is its own word that there is no such object.
+An error that the client or the service itself throws stays `THREW`, but is marked too. It was not at first, until a test had a worker refuse a repeated call because the old cluster had used its result.
 
 **Cost.** One small row in each restored kernel. Calls behind these failures never have `NOT_RUN` there, even if they are new.
 

@@ -56,7 +56,7 @@ public record Replies(
         credit(call.context().charge());
         Export target = Names.isPromise(call.target()) ? null : exports.find(call.target());
         boolean mayHaveRun = target != null && RestoredSessions.has(store, target.vat);
-        fail(call.reply(), mayHaveRun ? cause.afterARestore() : cause.asNotRun());
+        fail(call.reply(), mayHaveRun ? cause.asUnknown().afterARestore() : cause.asNotRun());
     }
 
     /** Breaks a promise whose resolver nobody holds. In the cluster that a backup came from, a client may have used it. */

@@ -175,7 +175,7 @@ public final class OpenCalls {
     }
 
     private Outcome.Failure asFarAsKnown(Session session, long id, Outcome.Failure failure) {
-        if (failure.certainty() != Outcome.Certainty.THREW && RestoredSessions.has(store, session.id)) {
+        if (RestoredSessions.has(store, session.id)) {
             return failure.afterARestore();
         }
         return failure.certainty() == Outcome.Certainty.NOT_RUN && id <= session.lastGivenEarlier

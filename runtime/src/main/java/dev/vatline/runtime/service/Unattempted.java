@@ -39,8 +39,7 @@ final class Unattempted {
      * timer sends a year later.
      */
     static Outcome.Failure asFarAsKnown(Outcome.Failure failure, boolean mayHaveRunHere) {
-        if (failure.certainty() != Outcome.Certainty.THREW
-                && ServiceProgram.cluster().isRestored()) {
+        if (ServiceProgram.cluster().isRestored()) {
             return failure.afterARestore();
         }
         return mayHaveRunHere && failure.certainty() == Outcome.Certainty.NOT_RUN ? failure.asUnknown() : failure;

@@ -6,6 +6,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
@@ -185,6 +186,32 @@ class RestoredClientsTest {
 
         Client next =
                 World.plan().seed(2).regions("east").restoring(backup).start().client("east");
+        assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneOnACallThatIsRefusedTheSecondTime(boolean isService) {
+        World world = World.plan().regions("east").start();
+        Client client = named(world);
+        Payer payer = client.export(Payer.class, payer(client));
+        var later = new CompletableFuture<Payer>();
+        Bank slow = () -> client.promise(later).as(Payer.class);
+        world.createService("bank", ServicePolicy.DEFAULT);
+        client.serve("bank", Bank.class, slow);
+        Bank bank = isService ? client.lookup("bank", Bank.class) : client.publish("bank", Bank.class, slow);
+        Gate gate = client.await(client.create("gate", Gate.class, Blueprint.of(GatedCaller.class, bank.account())));
+        Restore backup = Backups.take(world, folder);
+        later.complete(payer);
+        client.await(gate.open());
+        assertThat(payments).hasSize(1);
+
+        Client next = named(World.plan().seed(2).regions("east").restoring(backup).start());
+        Bank refusing = () -> {
+            throw new Refusal("already used");
+        };
+        next.serve("bank", Bank.class, refusing);
+        var _ = next.publish("bank", Bank.class, refusing);
         assertThat(next.await(next.lookup("gate", Gate.class).open())).isEqualTo("UNKNOWN");
     }
 
