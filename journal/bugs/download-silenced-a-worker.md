@@ -8,4 +8,6 @@
 
 **Fix.** While an exchange is overdue and bytes keep coming, it sends heartbeats without waiting for their answers, up to ten minutes' worth. Doing so at all times would pile them up whenever a service is out of reach.
 
-**Test.** `ServiceAttemptsIT.norIsItDuringASlowDownload`
+A second test found that heartbeats still waited, with all other requests, while the client asked whether the kernel still had a callback that it was passing again. Now they pass that wait.
+
+**Test.** `ServiceAttemptsIT.norIsItDuringASlowDownload` and `SlowLinkTest.aWorkerStaysAlive*`.

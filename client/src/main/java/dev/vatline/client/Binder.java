@@ -84,7 +84,8 @@ final class Binder {
 
     /** Returns false if the draft, and so everything after it, must wait for word from the kernel. */
     boolean bind(Draft draft) {
-        if (unansweredProbes > 0) {
+        // A heartbeat passes no object, and the answer to a probe may be behind a download.
+        if (unansweredProbes > 0 && !draft.overtakes) {
             return false;
         }
         // A kernel accepts no more than three quarters of a packet, and can itself refuse up to a whole one.

@@ -12,6 +12,9 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import dev.vatline.api.Promise;
+import dev.vatline.values.service.ServicePolicy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,38 @@ class SlowLinkTest {
         assertThat(echoed).hasSize(120_000);
         assertThat(client.await(desk.note(1))).isOne();
         assertThat(dials).isEqualTo(dialsBefore);
+    }
+
+    @Test
+    void aWorkerStaysAliveThoughItPassesAnOldCallbackDuringADownload() {
+        SimulatedClient process = world.clientProcess("far", "east");
+        Dialer slow = (address, loop, listener) -> process.host().dial(address, loop, new Trickle(loop, listener));
+        ClientOptions options = ClientOptions.of(List.of(Host.addressOf("east-0")), null, World.TOKEN);
+        Client worker = Client.open(options, process.loop(), slow, world.random(), world::runUntil);
+        Desk desk = ClientTestBase.desk(worker, "desk", 1);
+        Desk.Listener callback = Promise::of;
+        Desk.Listener passed = worker.export(Desk.Listener.class, callback);
+        worker.await(desk.listen(passed));
+        worker.release(passed);
+        world.run(Duration.ofSeconds(1));
+        world.createService("jobs", ServicePolicy.DEFAULT);
+        List<Long> runs = new ArrayList<>();
+        worker.serve("jobs", Desk.Listener.class, number -> {
+            runs.add(number);
+            var load = worker.<byte[]>newPromise();
+            load.resolver().resolve(new byte[40_000]);
+            world.after(Duration.ofMillis(200), () -> {
+                var _ = desk.listen(worker.export(Desk.Listener.class, callback));
+            });
+            return worker.promise(worker.future(load.promise()).thenApply(_ -> number));
+        });
+        Client other = world.client("east");
+        Promise<Long> answer = other.lookup("jobs", Desk.Listener.class).hear(7);
+        world.runUntil(() -> !runs.isEmpty());
+        other.serve("jobs", Desk.Listener.class, number -> Promise.of(-number));
+
+        assertThat(other.await(answer, Duration.ofMinutes(2))).isEqualTo(7);
+        assertThat(runs).containsExactly(7L);
     }
 
     /** Hands over what a connection receives at 2 kB a second. */
