@@ -108,10 +108,19 @@ final class Incarnation implements Line.Owner {
         openedMillis = environment.loop().steadyMillis();
     }
 
+    /** A lasting session may be started again in another kernel, until one greets it. An earlier attempt may have arrived. */
     void start() {
-        takeIdentity();
+        pause();
+        if (incarnation == 0) {
+            takeIdentity();
+        }
         line.dial();
         ticker.again(false);
+    }
+
+    void pause() {
+        ticker.stop();
+        line.hangUp();
     }
 
     private void takeIdentity() {
@@ -202,7 +211,7 @@ final class Incarnation implements Line.Owner {
         line.send(mayInherit ? List.of(attach, new FromClient.AskOpenKeys()) : List.of(attach));
     }
 
-    private boolean awaitsFirstGreeting() {
+    boolean awaitsFirstGreeting() {
         return options.session() != null && !resuming;
     }
 
@@ -272,6 +281,11 @@ final class Incarnation implements Line.Owner {
 
     @Override
     public void rejected(String reason) {
+        if (awaitsFirstGreeting() && route.isAbandoned()) {
+            pause();
+            claimAgain.run();
+            return;
+        }
         end(ClientFailures.unknown("ConnectionRefused", reason));
     }
 
@@ -283,8 +297,7 @@ final class Incarnation implements Line.Owner {
             end(cut);
         } else if (cause == ToClient.Cause.EXPIRED && !resuming && !isOwedLeave()) {
             mayExist = false;
-            ticker.stop();
-            line.hangUp();
+            pause();
             claimAgain.run();
         } else {
             end(leaving && outbox.isEmpty() ? ClientFailures.CLOSED : ClientFailures.unknown("SessionEnded", reason));

@@ -61,7 +61,10 @@ final class Lifecycle {
     void limitStart() {
         session.onLoop(() -> {
             var timer = environment.loop().schedule(ProgramWaits.nanos(options.patience()), () -> {
-                String trouble = Objects.requireNonNullElse(scout, session).line.trouble();
+                Incarnation asking = scout;
+                String trouble = asking != null && asking.ready.isDone() && asking.line.isOpen()
+                        ? "the directory's shard for its name does not answer"
+                        : Objects.requireNonNullElse(asking, session).line.trouble();
                 session.end(ClientFailures.notRun("Unreachable", "no session after " + patience() + "; " + trouble));
             });
             var _ = session.ready.thenRun(timer::cancel);
@@ -122,6 +125,9 @@ final class Lifecycle {
         scout = asking;
         var _ = asking.ended.thenRun(() -> scout = asking.equals(scout) ? null : scout);
         asking.start();
+        var search = new SessionSearch(session, asking.route, environment.loop());
+        var _ = asking.ready.thenRun(search::beginLater);
+        var _ = session.ready.thenRun(() -> asking.onLoop(asking::leave));
         Promise<Integer> kernel = asking.scope.directory().claimSession(name);
         Held answer = asking.scope.own(Objects.requireNonNull(References.handleOf(kernel)));
         var _ = answer.whenSettled()
@@ -129,6 +135,10 @@ final class Lifecycle {
                     // Read the failure before the asking session ends, or it would be listed as unobserved.
                     Failure failure = kernel.failure().orElse(null);
                     asking.onLoop(asking::leave);
+                    search.stop();
+                    if (!session.awaitsFirstGreeting()) {
+                        return;
+                    }
                     if (failure != null && (failure.type().equals("Abandoned") || asking.route.mustChooseAgain())) {
                         // The kernel that was asked has been lost, or the name's shard is on its way to another.
                         findSessionLater(name);

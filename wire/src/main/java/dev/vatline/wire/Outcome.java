@@ -44,7 +44,8 @@ public sealed interface Outcome {
         /** This failure in a restored cluster, if the old one may have had a value, and made the calls that wait for it. */
         public Failure afterARestore() {
             String marked = origin.endsWith(AFTER_A_RESTORE) ? origin : origin + AFTER_A_RESTORE;
-            return new Failure(certainty == Certainty.THREW ? certainty : Certainty.UNKNOWN, type, message, marked, details);
+            return new Failure(
+                    certainty == Certainty.THREW ? certainty : Certainty.UNKNOWN, type, message, marked, details);
         }
 
         /** This failure as the result of a request that an earlier attempt may have run. */

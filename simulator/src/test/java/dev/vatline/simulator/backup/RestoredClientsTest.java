@@ -206,7 +206,8 @@ class RestoredClientsTest {
         client.await(gate.open());
         assertThat(payments).hasSize(1);
 
-        Client next = named(World.plan().seed(2).regions("east").restoring(backup).start());
+        Client next =
+                named(World.plan().seed(2).regions("east").restoring(backup).start());
         Bank refusing = () -> {
             throw new Refusal("already used");
         };

@@ -2,6 +2,7 @@ package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.platform.Connection;
@@ -10,10 +11,9 @@ import dev.vatline.platform.Loop;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
+import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import dev.vatline.api.Promise;
-import dev.vatline.values.service.ServicePolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
