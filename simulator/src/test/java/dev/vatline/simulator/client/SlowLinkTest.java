@@ -3,6 +3,7 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.platform.Connection;
@@ -14,13 +15,16 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 /** Bytes that are moving count as life, however long their packet takes. */
 class SlowLinkTest {
+    interface Scanner extends Remote {
+        Promise<Integer> scan(byte[] page);
+    }
+
     private static final long TICK_NANOS = 100_000_000;
     private static final int BYTES_A_TICK = 200;
 
@@ -60,24 +64,17 @@ class SlowLinkTest {
         worker.await(desk.listen(passed));
         worker.release(passed);
         world.run(Duration.ofSeconds(1));
-        world.createService("jobs", ServicePolicy.DEFAULT);
-        List<Long> runs = new ArrayList<>();
-        worker.serve("jobs", Desk.Listener.class, number -> {
-            runs.add(number);
-            var load = worker.<byte[]>newPromise();
-            load.resolver().resolve(new byte[40_000]);
-            world.after(Duration.ofMillis(200), () -> {
-                var _ = desk.listen(worker.export(Desk.Listener.class, callback));
-            });
-            return worker.promise(worker.future(load.promise()).thenApply(_ -> number));
-        });
-        Client other = world.client("east");
-        Promise<Long> answer = other.lookup("jobs", Desk.Listener.class).hear(7);
-        world.runUntil(() -> !runs.isEmpty());
-        other.serve("jobs", Desk.Listener.class, number -> Promise.of(-number));
+        world.createService("scans", ServicePolicy.DEFAULT.withAttempts(1));
+        worker.serve("scans", Scanner.class, page -> Promise.of(page.length));
+        world.run(Duration.ofSeconds(1));
 
-        assertThat(other.await(answer, Duration.ofMinutes(2))).isEqualTo(7);
-        assertThat(runs).containsExactly(7L);
+        Promise<Integer> answer =
+                world.client("east").lookup("scans", Scanner.class).scan(new byte[20_000]);
+        world.run(Duration.ofSeconds(1));
+        var _ = desk.listen(worker.export(Desk.Listener.class, callback));
+        world.runUntil(answer::isSettled);
+
+        assertThat(answer.failure()).isEmpty();
     }
 
     /** Hands over what a connection receives at 2 kB a second. */
