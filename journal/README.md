@@ -35,6 +35,9 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
+| [Standing in](standing-in.md) | A surviving kernel answers for the vats that a lost one made |
+| [Rescuing vats](rescuing-vats.md) | An attempt to save the untouched vats of a kernel that has lost history, and why it was undone |
+| [Witnesses' registers](witness-registers.md) | Catching the only keeper's folder from before the cluster grew |
 | [Folders' ids](folder-ids.md) | Telling a node's own data folder from a bare mount point |
 | [Bounded steps](bounded-steps.md) | Each scan that could grow with the data, and its bound |
 | [Streams](streams.md) | Leaving answers at their homes, so that a delay makes no frame too large |
@@ -142,6 +145,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Small keys](small-keys.md) | One row for an idempotency key, expiry in passes, and why a POST stays slow |
 | [Flat keys](flat-keys.md) | Why a key cost more as others piled up: rows that scatter, and a filter of the keys on disk |
 | [Cheaper POSTs](cheaper-posts.md) | Going straight to the right host, books of tickets, and the benchmark's caller |
+| [Early requests](early-requests.md) | Sending a `once` before its promises settle, so that no answer passes it |
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |

@@ -9,10 +9,13 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A POST that was too large said `NOT_RUN` while another attempt with its key could run](refused-attempt-spoke-for-its-key.md)
 - [A POST's answer was cut off after 60 s, although it was being read](slow-answer-was-cut-off.md)
 - [A WebSocket that read slowly behind a buffer was cut](slow-websocket-reader-is-cut.md)
+- [A backup by the last release's command could not be restored](old-commands-backup-could-not-be-restored.md)
 - [A batch of updates no longer fitted in a turn](batch-of-updates-no-longer-fitted.md)
 - [A blueprint's argument reached the wrong constructor](wrong-constructor.md)
 - [A call between two healthy regions can wait for one that is cut off](waits-for-a-region-that-is-cut-off.md)
+- [A call from before the raise got a new id after a restore](call-from-before-the-raise-changed-its-id.md)
 - [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
+- [A call overtook a request that was sent early](call-overtook-an-early-request.md)
 - [A call overtook earlier ones on a promise that `abandon` had broken](promise-broken-for-one-holder.md)
 - [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [A call overtook the resolution that it came through, just after its object had been paced](call-ahead-of-a-resolution-after-pacing.md)
@@ -30,6 +33,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A change whose program's shard was lost stayed half made](staged-jar-of-a-lost-shard.md)
 - [A client hung for good when one call passed very many settled results](many-results-hung-a-client.md)
 - [A client read its own promise as plain data](clients-own-promise-had-no-type.md)
+- [A client that stayed connected kept the bugs of version 4](connected-client-missed-the-raise.md)
 - [A client that was cut off just as it opened lost its session](client-cut-off-as-it-opened.md)
 - [A client's one-way call could be refused without a trace](refused-one-way-call-unlisted.md)
 - [A client's own promise showed later changes to its value](own-promise-shared-its-value.md)
@@ -42,13 +46,17 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A counter in a later release of a listed library was not noticed](listed-librarys-new-counter.md)
 - [A cut read all of its vat's waits in one step](cut-read-all-waits.md)
 - [A cycle through over 256 tail calls waited for ever, and a long stream was dropped in one step](long-loops-and-streams.md)
+- [A dead process's late hello ended its successor](dead-process-displaced-its-successor.md)
 - [A dead process's second late attach shut a newer one out](second-late-attach-shut-out-a-process.md)
+- [A dead region kept sessions elsewhere from being resumed](dead-shard-stopped-a-session.md)
 - [A decimal that JavaScript sends back as plain data is text](decimal-comes-back-as-text.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](deployed-caches-no-longer-loaded.md)
 - [A deposit that a full vat refused was not refunded](a-full-vats-refusal-was-not-refunded.md)
 - [A disk with no room kept the replicas that had left it](full-disk-kept-replicas-that-had-left.md)
 - [A dismissal or retry that had been done was reported as not done](repeated-decision-counted-nothing.md)
 - [A displaced process could be heard again, and a dead one could displace a live one](displaced-processes-were-forgotten.md)
+- [A drained keeper served for good from a folder from before the cluster grew](drained-keeper-served-its-old-folder.md)
+- [A failed call stopped a full vat, or took it past its quota](a-failed-call-stopped-a-full-vat.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](failed-promise-in-a-page.md)
 - [A failure that JavaScript sent back as data lost `NOT_RUN`](failure-from-javascript-loses-not-run.md)
 - [A failure was listed nowhere after `break` or `abandon`](failure-unlisted-after-break-or-abandon.md)
@@ -65,8 +73,11 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A folder from before a cluster grew went on serving](old-folder-outlived-added-witnesses.md)
 - [A follower never caught up while its packets were reordered](follower-never-caught-up.md)
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
+- [A forwarded answer passed a held request](forwarded-answer-passed-a-request.md)
+- [A full disk threw away a post's large reply](full-disk-dropped-a-reply.md)
 - [A full vat could not be read after an upgrade](full-vat-after-an-upgrade.md)
 - [A guessed timer cancelled any step of its vat](timers-could-be-guessed.md)
+- [A held result could not be read once its record gained a component](held-result-failed-after-an-added-component.md)
 - [A hung disk stopped a kernel that had two sound replicas](hung-disk-stopped-a-kernel.md)
 - [A kernel moved onto a bare mount point that no kernel gave away](kernels-were-hidden-on-new-folders.md)
 - [A kernel moved onto an abandoned node, which then drained for ever](a-kernel-moved-onto-an-abandoned-node.md)
@@ -93,6 +104,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A keyed call that waited through `abandon` could run twice](lost-key-outlived-by-its-call.md)
 - [A killed compaction could keep a disk full](killed-compaction-kept-a-disk-full.md)
 - [A killed node's trial of its folder wrote on](a-killed-nodes-trial-wrote-on.md)
+- [A lane renewed its way past its own lost calls](a-lane-renewed-past-its-lost-calls.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A large value never crossed a slow link](slow-link-looks-dead.md)
 - [A later request took the key](later-request-took-the-key.md)
@@ -103,10 +115,12 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A lone keeper was cleared by a node on an empty folder](lone-keeper-trusted-an-empty-witness.md)
 - [A lone keeper was cleared by nodes that had been down](lone-keeper-trusted-stale-witnesses.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](lone-replica-dropped-a-damaged-write.md)
+- [A lookup passed the creation that caused it](lookup-passed-its-create.md)
 - [A loop that forwarded resolvers across kernels took quadratic time](probes-trailed-a-loop.md)
 - [A loop that went round five or more kernels still failed with `PathTooLong`](long-paths-over-many-kernels.md)
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
 - [A loss during a merge took a healthy heir and its vats with it](lost-retiring-kernel-took-its-heir.md)
+- [A lost frame satisfied the fence of a new one](a-lost-frame-satisfied-a-new-fence.md)
 - [A lost session's keyed call could run again while its result was still undecided](lost-session-outlived-by-its-result.md)
 - [A map passed for a reference in an export](map-passed-for-a-reference-in-an-export.md)
 - [A map that was made again founded a kernel for the second time](remade-map-founded-a-kernel-again.md)
@@ -138,15 +152,18 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A node whose disk had failed could not be drained](failed-disk-could-not-be-drained.md)
 - [A node with `max_clients` clients posted nothing](full-node-posted-nothing.md)
 - [A node with a full heap took two minutes to exit](full-heap-took-minutes-to-exit.md)
+- [A packet that ended many relays listed the gate for each](each-ended-relay-listed-the-gate.md)
 - [A pause gave one promise of a stream two outcomes](a-pause-gave-a-promise-two-outcomes.md)
 - [A pause of a few seconds and then one lost machine stopped a kernel](pause-cost-a-vote.md)
 - [A placed vat moved with no `--force` once its shard had been abandoned](placement-lost-with-its-shard.md)
 - [A post that got 200 under an odd or large head was repeated for ever](odd-head-was-no-reply.md)
 - [A preview that was let go and came again wedged its session](preview-shown-twice.md)
 - [A program whose shard was lost forgot what its earlier versions had saved](lost-history-of-a-program.md)
+- [A promise inside a result lost its identity after a migration](migrated-promise-lost-its-identity.md)
 - [A promise retired early when a move's source was lost](count-given-up-twice-in-a-lost-move.md)
 - [A promise that led back to itself made a storm of frames during a merge](frame-storm-during-a-merge.md)
 - [A promise that settled before an upgrade reached the web unmigrated](old-result-reaches-the-web-unmigrated.md)
+- [A promise's recipient heard its outcome only after its giver's cut had healed](outcome-waited-for-its-giver.md)
 - [A quota went by a sample of rows, and left keys out](quota-went-by-a-sample.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](call-to-a-kernel-that-does-not-exist.md)
 - [A record from the web was silently changed by its constructor](web-record-is-rounded.md)
@@ -154,6 +171,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A record that a vat kept as an `Object` skipped its migration](record-in-plain-data-skips-its-migration.md)
 - [A record that replaced a sealed interface read a debit as a credit](sealed-case-skipped-a-migration.md)
 - [A record that replaced one in the same form was not converted](replaced-record-not-converted.md)
+- [A record with a removed component could never be discarded](removed-component-kept-its-record-for-ever.md)
 - [A reference exported under a narrow interface gave the whole object](narrow-export-gave-whole-object.md)
 - [A reference that a client was shown could break, though its object survived](a-previewed-reference-broke.md)
 - [A refused call vanished if its result was ignored](ignored-refusal-vanished.md)
@@ -161,6 +179,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A region that was lost during `placement spread` could not be abandoned](loss-while-spreading.md)
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
 - [A release that was put off ended a reference that came after it](put-off-release-ended-a-new-reference.md)
+- [A renewal did not mend its reference while a relayed call was under way](renewal-was-stranded-behind-a-relay.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](restores-took-the-past-for-their-own.md)
 - [A result that JavaScript passed on was migrated as another record](passed-result-is-read-as-another-record.md)
 - [A result that a client was shown early could settle a second way](preview-outlived-its-sender.md)
@@ -172,16 +191,21 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A retry of `once` waits for a promise that only the dead process would have had decided](retry-waits-for-a-dead-process.md)
 - [A retry on a lane that a vat handed out was said not to have run](retry-on-a-given-lane-said-not-run.md)
 - [A reused key took a token's limits off its lookups](stand-in-dropped-a-grant.md)
+- [A revocation lapsed when its sender was revoked](revocation-lapsed-with-its-sender.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](long-ring-of-neighbours.md)
+- [A rollback dropped a component that an earlier release had removed](rollback-dropped-what-an-earlier-release-removed.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](rollback-lost-forms-orders-sharing.md)
+- [A rollback parked the steps that read another program's wider result](rollback-parked-another-programs-result.md)
 - [A saved key with an accent got `NoSuchKey`](accented-key-was-not-found.md)
 - [A saved web call failed after an upgrade added a component](waiting-web-call-lacks-a-new-component.md)
 - [A second timer in a constructor never started in old objects](second-timer-never-started.md)
 - [A sent record, a wrapped sorted map, inner views and a bounded map came back different](values-that-changed.md)
 - [A service kept a row for each resting call that 0.4.0 answered](rests-outlived-their-calls.md)
 - [A service's HTTP replies filled the heap of one node after another](service-replies-filled-the-heap.md)
+- [A session read all its labels in one step](a-session-read-all-its-labels.md)
 - [A session that was used just after a merge could stop the heir for good](stale-alarm-after-a-merge.md)
+- [A session was cut for results that it had read](read-results-cut-a-session.md)
 - [A set took one item twice, and could never be read again](set-took-an-item-twice.md)
 - [A settled promise of an optional reference came back as failed](settled-optional-reference.md)
 - [A settled promise of nothing was posted as a Java object's fields](service-posted-a-java-object.md)
@@ -190,6 +214,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A small packet or value filled a node's heap](small-input-fills-the-heap.md)
 - [A small saved call was refused because its promise settled while it waited](a-waiting-call-outgrew-its-frame.md)
 - [A stage that had completed could not be passed inside `together`](stage-in-a-block-is-released.md)
+- [A stage's large answer failed as `ResolverDropped`](large-stage-answer-dropped-its-resolver.md)
 - [A stalled checkpoint stopped a kernel](stalled-checkpoint-stopped-a-kernel.md)
 - [A stalled disk let a new kernel start while its absent founder had a vote](slow-founder-opened-the-window.md)
 - [A statement of a constructor with no parameters ran before a migration](constructor-with-no-parameters.md)
@@ -200,11 +225,13 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A step that waited again after an upgrade failed on an older result](step-that-waited-again.md)
 - [A surge went on for up to half a second, because none of its calls was sampled](other-frames-took-the-samples.md)
 - [A survey filled the heap of `abandon`](a-survey-filled-the-heap.md)
+- [A surviving service dropped a call, and made the next one](a-service-skipped-calls-after-a-loss.md)
 - [A surviving vat answered `Abandoned`](survivor-answers-abandoned.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
 - [A timer that rang in a retiring kernel crashed its heir](timer-withdrawn-twice-after-a-merge.md)
 - [A token that could only deploy brought trusted code back](deployer-brought-trusted-code-back.md)
 - [A torn first checkpoint stopped a lone replica](torn-first-checkpoint.md)
+- [A trace was drawn as finished while one of its calls waited](trace-ended-while-its-call-rested.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
 - [A true retry of the second release's key for a set of alike items got `UNKNOWN`](old-key-of-alike-items-lost-its-result.md)
 - [A true retry was refused in some JVMs](true-retry-depended-on-the-jvm.md)
@@ -219,12 +246,16 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A turn that was undone counted as a look at a failed result](undone-turn-counted-as-a-look.md)
 - [A turn with a large value could end leader after leader, and was never parked](held-turn-was-never-accused.md)
 - [A turn with a large value put its vat's timers out of order](held-turns-reordered-timers.md)
+- [A turn with no effect logged as if it had one](lines-of-a-turn-with-no-effect.md)
 - [A turn within the limit on copies filled the heap, if the promises lived in its own kernel](copies-of-a-kernels-own-promises.md)
 - [A turn's frames for its own kernel took three rows each, in one batch](a-turns-local-frames-filled-its-batch.md)
 - [A turn's garbage got it blamed for a full heap](garbage-blamed-for-a-full-heap.md)
+- [A vat filled its followers' smaller disks](a-vat-filled-its-followers-disks.md)
+- [A vat that a lost kernel had made could never move again](a-vat-of-a-lost-kernel-could-not-move.md)
 - [A vat that moved twice during one command was not listed](vat-that-moved-twice-was-not-listed.md)
 - [A vat went back to the old version when it moved](move-undid-upgrade.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
+- [A vat's own stream outran its quota](a-stream-outran-its-quota.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
 - [A waiting call kept only 16 links of a small stream](a-waiting-call-kept-too-little.md)
 - [A waiting call took in a long stream in one step](a-waiting-call-took-a-stream-in-one-step.md)
@@ -232,6 +263,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A web call that waited across an upgrade skipped its migration](waiting-web-call-skips-its-migration.md)
 - [A worker ran more calls at once than its limit](worker-ran-past-its-limit.md)
 - [A worker that released an argument failed other calls for good](worker-release-failed-other-calls.md)
+- [A worker was taken for dead during a slow download](download-silenced-a-worker.md)
 - [A worker was taken for dead during a slow upload](upload-silenced-a-worker.md)
 - [A worker's answer overtook the calls that its method had sent](answer-overtook-its-methods-calls.md)
 - [A worker's message passed any list of methods](workers-message-passed-any-list-of-methods.md)
@@ -252,6 +284,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [After a restart, a call overtook the repeated `once` before it](call-overtook-a-repeat.md)
 - [After a restore, a call that was on its way to a service got a new key](restored-call-got-a-new-key.md)
 - [After a restore, a call to a client got a new id, or was said not to have run](restore-misreported-calls-to-clients.md)
+- [After a restore, a pipelined payment was said not to have run](restored-pipeline-said-not-run.md)
 - [After a restore, a service said that a call had not run](restored-service-said-not-run.md)
 - [After a rollback a feed dropped components, and parked its object](feed-after-rollback.md)
 - [After a rollback, a payment took on another's payee](row-inherited-a-component.md)
@@ -274,6 +307,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An answer waited for a request that needed it](answer-waited-for-what-needed-it.md)
 - [An assignment to a table's field was undone, and some values came back different](saves-that-did-not-last.md)
 - [An attempt that was given up took effect after later calls of its lane](given-up-attempt-ran-late.md)
+- [An audit entry and its copy shared a disk](audit-copy-shared-a-disk.md)
 - [An edited map was migrated again](edited-map-is-migrated-again.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](effect-outlived-its-cause.md)
 - [An exception could be renamed with no mark, and a refund was missed](exception-renamed-with-no-mark.md)
@@ -285,6 +319,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An export left out the calls that waited in a service](export-left-out-carried-calls.md)
 - [An idempotency key expired while its call still waited](key-expires-while-its-call-waits.md)
 - [An idle Java client did not list a refused call whose result it had ignored](idle-client-hid-a-refusal.md)
+- [An interrupted `nodes drain` never retired its surplus kernels](interrupted-drain-retired-nothing.md)
 - [An interrupted `token revoke` could not be repeated](revocation-could-not-be-repeated.md)
 - [An object that slept through a version got zero or null](sleeping-objects.md)
 - [An object that was passed before it was published did not outlive a later process](passed-before-published.md)
@@ -292,6 +327,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An object's broken reference to itself mended without `renew`](a-broken-reference-to-itself-mended.md)
 - [An object's migration read zero for a name that was never saved](migration-reads-zero.md)
 - [An old folder served a kernel that had moved away](proof-from-a-newer-map.md)
+- [An old folder whose map had changed was never stopped](old-folder-outranked-its-witnesses.md)
 - [An old key gave a narrower token its reference](old-key-gave-a-narrower-token-its-reference.md)
 - [An old record had another value at each reading](component-filled-from-the-clock.md)
 - [An older key answered another request that had a completed stage or a set of alike items](older-key-answers-another-request.md)
@@ -305,9 +341,11 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An upgrade with a migration put null into old records](null-in-an-earlier-form.md)
 - [An upgraded node had no room to save its map](upgraded-map-had-no-spare.md)
 - [Answers to POSTs that nobody read could end a node](unread-answers-end-a-node.md)
+- [Answers waited a minute for each retry](answers-waited-a-minute-each.md)
 - [Any election restarted a whole backup](an-election-restarted-a-backup.md)
 - [Any migration let a field that only the constructor sets start as zero](migration-left-a-field-unset.md)
 - [Any migration let a table that the constructor fills stay empty](new-table-stayed-empty.md)
+- [At cluster version 4, an empty witness cleared an old folder](empty-witness-at-version-four.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
 - [Callbacks that waited for a full queue lost their order, and each got a thread](full-queue-reorders-callbacks.md)
 - [Callers that were each within the hard cap lost calls to a service](service-was-cut-from-itself.md)
@@ -322,8 +360,10 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Does a call on `p.get()` come through the resolution?](resolution-first-and-plain-values.md)
 - [Draining a queue that its row no longer had failed the turn](harmless-drain-was-refused.md)
 - [Dropped references past the first 1,024 waited for an unrelated cut to heal](put-off-drops-waited-for-a-cut.md)
+- [During an upgrade, one cut link froze the map](cut-link-froze-a-mixed-map.md)
 - [Entries of the audit log were lost with their group](audit-entries-were-lost-with-their-group.md)
 - [Every three seconds, vats that used the time waited a round trip](time-lapsed-under-steady-use.md)
+- [Failures were listed nowhere after a WebSocket had closed](closed-socket-hid-failures.md)
 - [Failures, or values that shared a promise, still outgrew a frame](failures-and-shared-promises-outgrew-a-frame.md)
 - [Five limits that were weighed and left](bounds-that-stay-open.md)
 - [Folders that went back by moments gave out the same ids](ids-came-again-from-old-folders.md)
@@ -332,8 +372,10 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Founders that could not write spares founded a new, empty cluster](founders-without-spares.md)
 - [Four things that still depended on an abandoned kernel](left-in-a-lost-kernel.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](passed-result-overtook-its-field.md)
+- [Heavy deliveries in several kernels filled the heap together](heavy-deliveries-filled-the-heap-together.md)
 - [Heavy turns in several kernels filled the heap together](heavy-turns-filled-the-heap-together.md)
 - [Held requests blocked the call that would have let them go](held-requests-blocked-their-decision.md)
+- [Idle workers waited in the kernel that their service had left](idle-workers-stayed-behind-a-move.md)
 - [Ids came again after an override](ids-repeated-after-an-override.md)
 - [In a restored cluster, a kernel that lost its disks could not be overridden](override-in-a-restored-cluster.md)
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
@@ -353,8 +395,13 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Moving a vat with a million waits for room ended its source](a-move-read-every-wait-for-room.md)
 - [Moving a vat with many overdue timers ended every leader of its target](moves-of-many-overdue-timers.md)
 - [Names and vats came apart during `abandon`](directory-during-abandon.md)
+- [Near the hard cap, a call that sent nothing waited for minutes](whole-vat-paused-near-the-cap.md)
+- [No deadlock ended while any kernel was down](no-search-while-a-kernel-was-down.md)
+- [No search for deadlocks ran while the map had no leader](no-search-without-the-map.md)
+- [Nodes that were starved of processor time never founded their cluster](starved-nodes-never-connected.md)
 - [Nothing could be revoked while the map had no leader](no-revocation-without-the-map.md)
 - [Nothing named the fields that an earlier release's upgrade had left unset](earlier-upgrade-left-a-field-unset.md)
+- [On long links, sound paths were diverted](late-echo-opened-a-diversion.md)
 - [One address that stalled in its replies held up a node's other services](stalled-replies-held-up-other-services.md)
 - [One call on a plain result hung its whole WebSocket session](call-on-a-plain-result-hangs-a-socket.md)
 - [One call through a long path ended every leader](a-long-path-read-every-stalled-step.md)
@@ -366,6 +413,8 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One override split a kernel in two](override-split-a-kernel.md)
 - [One region's wrong clocks moved another region's time](one-regions-clocks-moved-another.md)
 - [One slow call into cryptography hung every leader in turn](slow-cryptography-hung-nodes.md)
+- [One step discarded thousands of batches for a lost kernel](discarding-took-long-steps.md)
+- [One stranger's handshakes delayed every new connection](one-strangers-handshakes-delayed-everyone.md)
 - [One token could take every connection, so that nobody could revoke it](full-node-shuts-out-its-operator.md)
 - [One turn could hang or end leader after leader](a-turn-stopped-leader-after-leader.md)
 - [One turn that saved many values that began alike froze leader after leader](equal-values-froze-a-leader.md)
@@ -375,6 +424,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Overload reordered the calls that callbacks send](overload-reorders-callbacks.md)
 - [Planned changes threw away the answers of posts under way](planned-stop-dropped-posts.md)
 - [Posts tried only the first address of a host name](posts-tried-one-address.md)
+- [Producers that also wait for another promise are cut](room-that-was-used-later.md)
 - [Producers that waited for room were cut](room-was-given-to-all.md)
 - [Programs and threads shared a library's classes, which were kept too long](libraries-shared-and-kept-too-much.md)
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
@@ -390,16 +440,20 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Rows for objects whose maker was abandoned stayed for good](rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat waited for the next process](stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](long-steps-of-moves-and-merges.md)
+- [Some JDK calls escaped a turn's limits](jdk-calls-that-the-sweep-had-missed.md)
 - [Some moves neither ended nor failed](moves-that-never-ended.md)
 - [Some results of another version were still misjudged](results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](views-that-look-like-owners.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](stricter-checks-hit-old-programs.md)
 - [The audit log lacked `init` and `cycles --collect`](init-and-collection-were-not-audited.md)
+- [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
 - [The check for views could empty a static collection, and still missed some](check-for-views-emptied-a-constant.md)
 - [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
+- [The folder beneath a witness's volume vouched for an old keeper](folder-beneath-a-volume-vouched.md)
 - [The hash of a record with an enum in it changed at a restart](hashes-changed-at-a-restart.md)
 - [The last commits were lost with a damaged replica, though its log had them](damaged-replica-kept-the-last-commits.md)
+- [The map went on without the raise of the cluster's version](map-lost-its-raise.md)
 - [The only node of a second region could not be replaced](second-region-node-not-replaced.md)
 - [The oracle excused calls that no cut or loss had touched](oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](oracle-missed-what-a-step-carries.md)
@@ -411,6 +465,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The search for deadlocks gave up at a tenth of the intended size](search-gave-up-at-full-size.md)
 - [The search for rings stalled the gateway](ring-search-stalled-the-gateway.md)
 - [The search for views failed turns that had none, and missed some](search-for-views.md)
+- [The simulator took its own old folders for a lost commit](simulator-blamed-its-own-old-folders.md)
 - [The stricter checks refused sound upgrades and conversions](checks-refused-sound-programs.md)
 - [The test of a browser's second copy failed now and then](unsteady-browser-test.md)
 - [The upgrade check missed code that makes keys or sets fields](upgrade-check-missed-code.md)
@@ -423,6 +478,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Two nodes whose dials crossed closed each other's connections without end](crossed-dials.md)
 - [Two processes under one node's name both voted, and commits were lost](two-processes-under-one-name.md)
 - [Two restores of one backup can give out the same ids](two-restores-repeat-ids.md)
+- [Two sleepers of five confirmed a stale time during a drain](drain-let-two-sleepers-confirm-the-time.md)
 - [Two suspended machines of nine gave a stale time](sleepers-outvoted-the-cluster.md)
 - [Under `spread`, a kernel that was kept stayed in its heir's region](kept-kernel-stayed-abroad.md)
 - [Under `spread`, a lost region could not be given up](lost-region-never-retired.md)
@@ -432,6 +488,8 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Unread answers of many tokens could fill a node's heap](each-token-had-an-answer-beyond-the-budget.md)
 - [Unused POST tickets outlasted keys and sessions](audit-counts-tickets.md)
 - [Vats moved while `abandon` repaired](moves-during-repairs.md)
+- [Very many stuck targets still stopped their link's retirement](filter-of-stuck-targets-filled.md)
+- [Web callers that did not read denied others their large answers](unread-answers-denied-others.md)
 - [Web requests that waited filled a node's heap](waiting-web-requests-fill-the-heap.md)
 - [When a WebSocket ended, one call was skipped and the next ran](javascript-skipped-a-call.md)
 - [Whether a component was removed depended on which places existed](removal-depended-on-places.md)
@@ -444,14 +502,18 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`List.of()` was taken for an earlier copy of a row](empty-list-was-taken-for-a-copy.md)
 - [`PathTooLong` came from promises that nobody held](paths-of-promises-that-nobody-holds.md)
 - [`abandon --forget-keys` left no entry in the audit log](forgetting-keys-was-not-audited.md)
+- [`abandon` broke survivors' promises for a vat that had left the lost kernel](a-vat-that-had-left-lost-its-answers.md)
 - [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
 - [`abandon` ended a survivor that had many calls at its gate](abandon-read-the-whole-gate.md)
+- [`abandon` ended a worker of a surviving service](abandon-ended-a-joining-worker.md)
 - [`abandon` failed for ever if the loss caught a surviving kernel's merge](abandon-during-a-merge.md)
+- [`abandon` kept all its repairs in the heap](repairs-filled-the-heap.md)
 - [`abandon` stopped with "another backup is under way", though none was](abandon-met-its-own-survey.md)
 - [`audit-log` lacked entries during a merge, and exited with 0](lists-during-a-merge.md)
 - [`break` on a move left a vat that nobody could end](break-reached-the-directory.md)
 - [`close()` returned although one-way calls were lost](close-hides-lost-sends.md)
 - [`close()` returned normally although sends made after the session's end were lost](close-hid-late-sends.md)
+- [`cluster stop` dropped slow posts](cluster-stop-dropped-slow-posts.md)
 - [`failures --retry` gave a client the same call under another id](retry-changed-a-call-id.md)
 - [`failures --vat` left out the failures that a vat had returned](vat-filter-missed-returned-failures.md)
 - [`init` founded a second cluster on unmounted volumes](init-founded-a-cluster-twice.md)
@@ -475,6 +537,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`services set` did not reach a call that rested between attempts](policy-missed-resting-calls.md)
 - [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 - [`status` said healthy while a link was dead](status-misses-a-dead-link.md)
+- [`status` said healthy while a node was stopping](stopping-node-was-healthy.md)
 - [`status` said that a replica had restarted when it had not](status-invented-a-restart.md)
 - [`succeeded()` read the value, and could answer wrongly](succeeded-read-the-value.md)
 - [`token create` deleted the secret of a token that it had made](unconfirmed-token-lost-its-secret.md)
