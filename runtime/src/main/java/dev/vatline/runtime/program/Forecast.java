@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import java.io.BufferedReader;
 import java.util.HexFormat;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,13 @@ public final class Forecast {
         if (array instanceof byte[] bytes) {
             int claimed = Math.min(offset + length, bytes.length) - offset;
             bytes(claimed > bytes.length ? claimed : 0);
+        }
+    }
+
+    /** A buffered reader allocates all that its mark allows, in a later read. */
+    public static void readAhead(Object reader, int limit) {
+        if (reader instanceof BufferedReader) {
+            characters(limit);
         }
     }
 

@@ -77,6 +77,7 @@ record Precaution(String check, List<Integer> operands) {
                     "StringWriter.<init>" -> types.get(last).equals(CD_int) ? one("bytes", last) : List.of();
             case "ByteArrayInputStream.<init>" -> last == 2 ? one("window", 0, 1, 2) : List.of();
             case "BufferedReader.<init>" -> last == 1 ? one("characters", last) : List.of();
+            case "BufferedReader.mark", "Reader.mark" -> one("readAhead", 0, last);
             case "OutputStreamWriter.write", "Writer.write" ->
                 last == 3 && !types.get(1).isArray() ? one("characters", last) : List.of();
             case "HashMap.<init>", "HashSet.<init>", "LinkedHashMap.<init>", "LinkedHashSet.<init>" ->

@@ -127,6 +127,8 @@ class CostlyCallTest {
             allocated   | new java.io.StringWriter(2_000_000_000);
             allocated   | new java.io.ByteArrayOutputStream(2_000_000_000);
             allocated   | new java.io.BufferedReader(new java.io.StringReader(""), 2_000_000_000);
+            allocated   | var in = new java.io.BufferedReader(new java.io.StringReader("a")); in.mark(40_000_000); in.read();
+            allocated   | java.io.Reader in = new java.io.BufferedReader(new java.io.StringReader("a")); in.mark(2_000_000_000); in.read();
             allocated   | java.io.Writer out = new java.io.OutputStreamWriter(new java.io.ByteArrayOutputStream()); out.write("", 0, 2_000_000_000);
             allocated   | java.security.SecureRandom.getSeed(2_000_000_000);
             allocated   | new java.security.SecureRandom().generateSeed(2_000_000_000);
