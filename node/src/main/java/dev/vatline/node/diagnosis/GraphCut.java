@@ -21,6 +21,15 @@ final class GraphCut implements AutoCloseable {
     private static final int KERNELS_AT_ONCE = 16;
     private static final int MOST_ATTEMPTS = 5;
 
+    /** No replica can give a part again, but a new cut would do. */
+    private static final class LostPart extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        LostPart(int kernel) {
+            super("a part of kernel " + kernel + " was lost on its way");
+        }
+    }
+
     private final Probe probe;
     private final long id;
     private final Map<Integer, Integer> terms;
@@ -52,7 +61,7 @@ final class GraphCut implements AutoCloseable {
         pages.close();
     }
 
-    /** Leaves out the kernels that have no leader, and throws {@link IllegalStateException} unless all others took part. If a leader changes and the cut is lost, it starts again. */
+    /** Leaves out the kernels that have no leader, and throws {@link IllegalStateException} unless all others took part. If the cut or a part of it is lost, it starts again. */
     static GraphCut read(Probe probe, Cycles.Search search) {
         SplittableRandom ids = new SplittableRandom(search.random());
         Map<Integer, Integer> terms = probe.currentTerms();
@@ -62,7 +71,7 @@ final class GraphCut implements AutoCloseable {
             } catch (IllegalStateException failure) {
                 Map<Integer, Integer> earlier = terms;
                 terms = probe.currentTerms();
-                if (attempt == MOST_ATTEMPTS || terms.equals(earlier)) {
+                if (attempt == MOST_ATTEMPTS || (terms.equals(earlier) && !(failure instanceof LostPart))) {
                     throw failure;
                 }
             }
@@ -132,7 +141,7 @@ final class GraphCut implements AutoCloseable {
         AdminReply.Scanned part = expect(kernel, isNext(kernel, reply) ? reply : resume(kernel, reply));
         // A question whose answer was lost is asked again, and then gets the part after it.
         if (part.number() != partsRead.merge(kernel, 1L, Long::sum)) {
-            throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
+            throw new LostPart(kernel);
         }
         for (GraphFact fact : part.facts()) {
             add(kernel, fact);

@@ -6,15 +6,18 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
@@ -54,6 +57,31 @@ class AdminClientTest {
         loseTwoNodesFor(Duration.ofSeconds(7));
         assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 1).cycles())
                 .isEmpty();
+        assertThat(probe.silentKernels()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5", "1, 4", "3, 4", "3, 5"})
+    void aSearchForCyclesOutlivesALostAnswer(int replicas, int version) {
+        World other = World.plan()
+                .regions("east")
+                .replicas(replicas)
+                .clusterVersion(version)
+                .start();
+        var _ = other.client("east");
+        other.settle();
+        AdminClient admin = other.operator("east");
+        AtomicBoolean isLost = new AtomicBoolean();
+        Administration lossy = (request, patience) -> request instanceof AdminRequest.Scan scan
+                        && scan.step() == AdminRequest.Copy.Step.READ
+                        && !isLost.getAndSet(true)
+                ? admin.ask(request, patience).thenCompose(_ -> admin.ask(request, patience))
+                : admin.ask(request, patience);
+        Probe probe = new Probe(lossy, other::await, (_, _) -> {});
+
+        assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 1).cycles())
+                .isEmpty();
+        assertThat(isLost).isTrue();
         assertThat(probe.silentKernels()).isEmpty();
     }
 
