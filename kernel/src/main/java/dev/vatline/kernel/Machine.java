@@ -500,12 +500,19 @@ final class Machine implements Kernel {
         switch (task.kind()) {
             case VAT -> steps = hosting.scheduler.run(task.subject(), budget, slice);
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
-            case POSITION, SEAM, POSTPONED, RELAY, REQUEST -> protocol.router.release(task);
+            case POSITION, SEAM, POSTPONED, RELAY, REQUEST -> {
+                protocol.router.release(task);
+                steps = Costs.SLICE_STEPS;
+            }
             case ABANDONED_LINK -> {
                 protocol.lostFrames.discardSome((int) task.subject());
                 steps = Costs.SLICE_STEPS;
             }
-            case LOST_POSITIONS, LOST_RELAYS -> protocol.repairing.sweep(task);
+            case LOST_POSITIONS, LOST_RELAYS -> {
+                protocol.repairing.sweep(task);
+                // A page is a whole step's work.
+                steps = budget;
+            }
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();

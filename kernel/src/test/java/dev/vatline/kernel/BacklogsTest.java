@@ -179,7 +179,20 @@ class BacklogsTest {
         strandRelayedCalls(Versions.FIRST, true);
     }
 
-    private void strandRelayedCalls(int version, boolean hasBudget) {
+    @Test
+    void soItDoesInStepsThatAreAsLongAsANodes() {
+        relayManyCalls(Versions.SECOND);
+        Machine machine = withinBudget(2);
+
+        machine.use(kernel -> kernel.abandon(1, true));
+        machine.use(kernel -> kernel.work(4096));
+        machine.use(kernel -> kernel.work(4096));
+        script.rig.clock.runFor(60_000);
+
+        assertThat(count(machine, Space.PARKED)).isZero();
+    }
+
+    private void relayManyCalls(int version) {
         raiseTo(version);
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
@@ -191,6 +204,10 @@ class BacklogsTest {
         script.rig.network.freeze(2, 1, 1_000_000);
         IntStream.range(0, MANY).forEach(_ -> client.tell(bob, "use"));
         script.rig.clock.runFor(30_000);
+    }
+
+    private void strandRelayedCalls(int version, boolean hasBudget) {
+        relayManyCalls(version);
         Machine machine = hasBudget ? withinBudget(2) : script.rig.machines.get(2);
         assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
 
