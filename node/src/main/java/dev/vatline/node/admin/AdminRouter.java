@@ -21,13 +21,16 @@ import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -249,6 +252,11 @@ public final class AdminRouter {
     }
 
     private void override(int group, String who, Consumer<AdminReply> reply) {
+        override(group, who, new HashSet<>(), reply);
+    }
+
+    /** @param heard those that were silent to this node and answered others. They may have missed one question, but not two */
+    private void override(int group, String who, Set<Integer> heard, Consumer<AdminReply> reply) {
         Seat seat = self.charter().seat(group);
         List<Integer> holders = seat == null ? List.of() : seat.holders();
         askStatus(holders, status -> {
@@ -256,14 +264,24 @@ public final class AdminRouter {
             List<Integer> silent = OverrideCheck.silent(holders, nodes);
             var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
             OverrideCheck.objection(group, nodes, self::nameOf)
+                    .or(() -> silent.stream()
+                            .filter(heard::contains)
+                            .findFirst()
+                            .map(node -> OverrideCheck.onlyCutOff(self.nameOf(node), "other nodes")))
                     .ifPresentOrElse(
                             objection -> reply.accept(new AdminReply.Refused(objection)),
-                            () -> refuseIfHeard(silent, reply, () -> askGroup(new Signed(who, order), group, reply)));
+                            () -> findHeard(
+                                    silent,
+                                    node -> {
+                                        heard.add(node);
+                                        override(group, who, heard, reply);
+                                    },
+                                    () -> askGroup(new Signed(who, order), group, reply)));
         });
     }
 
     /** Has other nodes try to reach those that are silent to this one, in turn. */
-    private void refuseIfHeard(List<Integer> silent, Consumer<AdminReply> reply, Runnable otherwise) {
+    private void findHeard(List<Integer> silent, IntConsumer found, Runnable otherwise) {
         if (silent.isEmpty()) {
             otherwise.run();
             return;
@@ -271,9 +289,9 @@ public final class AdminRouter {
         int node = silent.getFirst();
         ask(new AdminRequest.Sound(self.id(), node), OverrideCheck.lookouts(self.map(), node, self.id()), answers -> {
             if (answers.stream().anyMatch(AdminReply.RoundTrip.class::isInstance)) {
-                reply.accept(new AdminReply.Refused(OverrideCheck.onlyCutOff(self.nameOf(node), "other nodes")));
+                found.accept(node);
             } else {
-                refuseIfHeard(silent.subList(1, silent.size()), reply, otherwise);
+                findHeard(silent.subList(1, silent.size()), found, otherwise);
             }
         });
     }

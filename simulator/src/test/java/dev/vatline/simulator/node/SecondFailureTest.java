@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -44,6 +45,21 @@ class SecondFailureTest {
         Operator operator = new Operator(world, "east");
         List.of(Charter.KEEPERS, 0).forEach(group -> operator.ask(new AdminRequest.OverrideGate(group)));
 
+        assertServes();
+    }
+
+    @Test
+    void anOverrideIsNotRefusedForASurvivorThatMissedOneQuestion() {
+        start(World.plan());
+        world.node("east-2").destroy();
+        restart(world.node("east-1"));
+        world.run(A_WHILE);
+        var stall = world.network()
+                .freeze(world.node("east-1").host(), world.node("east-0").host());
+        world.after(Duration.ofMillis(2100), stall::mend);
+
+        assertThat(world.await(world.operator("east").ask(new AdminRequest.OverrideGate(0))))
+                .isEqualTo(new AdminReply.Done());
         assertServes();
     }
 
