@@ -264,8 +264,9 @@ final class Amender {
             throw new Objection("no kernel would be left: restore a backup");
         }
         if (!silent.isEmpty()) {
-            throw new Objection("every other kernel must take part, and these are down too: " + silent
-                    + ". Name those as well if they are lost, or have lost history");
+            throw new Objection(
+                    "every other kernel must take part, and these are down too: " + silent
+                            + ". Name those as well if they are lost, or have lost history. One that only waits for a lost node needs `vatline override` instead");
         }
         for (Seat seat : lost) {
             draft.heirs.add(new Heir(
