@@ -151,6 +151,41 @@ class EscapedVatsTest {
         site.tools.assertFinished(false);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "only a repair at version 5 tells the stand-in of the vat",
+            withExceptions = AssertionError.class)
+    void aRaiseAfterTheLossNeedsNoFurtherRepair() {
+        escapeAtVersionFour(4);
+        site.raiseVersion();
+
+        assertThat(site.tools.start().survey(false).repairs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4", "0", "3"})
+    void meanwhileEveryKernelFindsTheVat(int firstStop) {
+        escapeAtVersionFour(firstStop);
+        site.raiseVersion();
+        List.of(0, 1, 3).forEach(site::restart);
+
+        for (int kernel = 0; kernel < 6; kernel++) {
+            assertThat(site.writeFrom(kernel, "book", "entry")).hasSize(kernel + 1);
+        }
+        site.move("book", 5);
+        for (int kernel = 0; kernel < 6; kernel++) {
+            assertThat(site.writeFrom(kernel, "book", "entry")).hasSize(kernel + 7);
+        }
+    }
+
+    private void escapeAtVersionFour(int firstStop) {
+        site = new Site(World.plan().replicas(1).clusterVersion(4).start());
+        site.create("book", 6);
+        site.move("book", firstStop);
+        site.move("book", 4);
+        site.abandonTheSouth();
+    }
+
     private void awaitAndLeave(int version, int birth, int watchedIn, int home) {
         site = new Site(World.plan().replicas(1).clusterVersion(version).start());
         teller = site.client.await(site.client.create(

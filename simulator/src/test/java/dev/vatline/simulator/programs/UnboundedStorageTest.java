@@ -281,6 +281,19 @@ class UnboundedStorageTest {
         // Another kernel would log even the calls that are refused, and a log alone is larger than these disks.
         Client first = three.clientProcess("first", "east", options -> options.onKernel(0))
                 .client();
+        assertRoomIsLeft(three, first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the kernel of the writer's session logs even the calls that are refused",
+            withExceptions = AssertionError.class)
+    void aVatLeavesRoomOnThemIfItsWritersSessionIsElsewhere() {
+        World three = World.plan().regions("east").start();
+        assertRoomIsLeft(three, three.client("east"));
+    }
+
+    private void assertRoomIsLeft(World three, Client first) {
         Client second = three.client("east");
         Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
         Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
