@@ -8,4 +8,6 @@ Found by: a test of services, after a change of pacing.
 
 **Fix.** The acknowledgment goes first.
 
-**Test.** `WorkersTest.callersThatAreEachWithinTheHardCap*`.
+An independent test then cut a client that only answered calls, under a cap of 4 MiB: up to 8 MiB of those were put on their way to it. That window is now at most half the cap.
+
+**Test.** `WorkersTest.callersThatAreEachWithinTheHardCap*` and `SmallCapTest`.

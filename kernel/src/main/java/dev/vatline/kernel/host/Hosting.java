@@ -107,7 +107,8 @@ public final class Hosting {
                 meters);
         timeWaits = turns.timeWaits;
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
-        Events events = new Events(store, protocol.clists, protocol.unseen);
+        Events events = new Events(
+                store, protocol.clists, protocol.unseen, settings.caps().hardBytes());
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);

@@ -26,19 +26,22 @@ public final class Events {
     private static final int WINDOW_BYTES = 8 << 20;
     private static final int STEP_ENTRIES = 64;
 
+    private final long windowBytes;
     private final CLists clists;
     private final UnseenResults unseen;
     private final Queues<Event> events;
     private final Set<Long> sessionsWithNews = new LinkedHashSet<>();
 
-    public Events(Store store, CLists clists, UnseenResults unseen) {
+    public Events(Store store, CLists clists, UnseenResults unseen, long hardBytes) {
+        // Calls that others send to a client must not take it past the cap.
+        windowBytes = Math.min(WINDOW_BYTES, Math.ceilDiv(hardBytes, 2));
         this.clists = clists;
         this.unseen = unseen;
         events = new Queues<>(store.table(Space.EVENTS, Event::write, Event::read));
     }
 
     boolean hasRoom(Session session) {
-        return session.events.length() < WINDOW_EVENTS && session.eventBytes < WINDOW_BYTES;
+        return session.events.length() < WINDOW_EVENTS && session.eventBytes < windowBytes;
     }
 
     void add(Session session, Event event) {

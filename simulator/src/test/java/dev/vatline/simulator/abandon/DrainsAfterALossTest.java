@@ -9,6 +9,7 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** At cluster version 4, a vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
 class DrainsAfterALossTest {
@@ -57,6 +58,16 @@ class DrainsAfterALossTest {
         assertThat(surplusWithout("west-1")).hasSize(1);
         site.amend(new Amendment.Retire(surplusWithout("west-1"), ""));
         world.run(Duration.ofSeconds(5));
+        assertThat(surplusWithout("west-1")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing records which drain left a surplus", withExceptions = AssertionError.class)
+    void oneThatHadFinishedRetiresNoneThatALaterDrainKept() {
+        aDrainThatWasInterruptedRetiresItsSurplusWhenItIsRepeated();
+        site.amend(new Amendment.Drain("west-2"));
+        world.runUntil(() -> world.map().hasRemoved("west-2"));
+
         assertThat(surplusWithout("west-1")).isEmpty();
     }
 
