@@ -733,7 +733,12 @@ These verdicts replace those above for the same tests. They too are by readers w
 | `BrokenForOneHolderTest` and `ParkedOnABrokenPromiseTest` make their first repair at version 4 | As strict there. Their set-up was a bug that version 5 lacks |
 | Cases of `CutOffKernelTest`, `ManySendersTest` and `BacklogsTest` that now pass raise the version first | Nothing shows their bugs at version 4 |
 | `HeldAnswersTest` kills the client after its answer. `HeldRequestsTest` has a case for each version | As strict, but the one for version 4 no longer sees the held decision go on |
-| `UnboundedStorageTest.aVatLeavesRoomOn*` has its writer in the vat's kernel | **Weaker** |
+| `UnboundedStorageTest.aVatLeavesRoomOn*` has its writer in the vat's kernel | Weaker. The old form is kept, and expected to fail |
 | `TurnSizeTest` bounds the recipient's packets again, at 5,000 rows | **Weaker** than the first form's 2,500, which never passed |
 | `UntypedRecordsTest` uses the program's own class, and demands a refusal of a client's class of that simple name | **Less is promised** |
 | `FullVatTest` expects both bounds on failed calls to fail | **Weaker.** Parking them stopped the vat, and dropping them lost retries |
+| The oracle's excuses for a vat that left a lost kernel end at the last repair. Some runs raise the version | Stricter. Its earlier objects are still excused, and no run mixes releases |
+| `sim --spread --abandon` judges each group's wait by its own nodes | Stricter, but 2.8 s of silence excuses where 3 s did, and a reopened replica counts as restarted. Two mutants of three escaped |
+| The wait for a quota, `RollingUpgradeIT`, `RevocationTest` on a full disk, `ClocksTest`, `Stage`, and most cases at version 4 | Stricter |
+| Timed runs allow for a link's pacing, and for a busy kernel's batching | **Looser.** They always grant the longest wait for a batch |
+| The random runs' operator accepts new folders when a run is held up | **Looser.** It came after seeds met the wait that `WholeMoveTest` now shows |

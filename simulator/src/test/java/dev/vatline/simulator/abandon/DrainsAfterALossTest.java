@@ -51,6 +51,10 @@ class DrainsAfterALossTest {
 
     @Test
     void aDrainThatWasInterruptedRetiresItsSurplusWhenItIsRepeated() {
+        drainInTwoGoes();
+    }
+
+    private void drainInTwoGoes() {
         site.amend(new Amendment.Drain("west-1"));
         world.runUntil(() -> world.map().hasRemoved("west-1"));
         world.run(Duration.ofSeconds(5));
@@ -64,7 +68,7 @@ class DrainsAfterALossTest {
     @Test
     @ExpectedToFail(value = "nothing records which drain left a surplus", withExceptions = AssertionError.class)
     void oneThatHadFinishedRetiresNoneThatALaterDrainKept() {
-        aDrainThatWasInterruptedRetiresItsSurplusWhenItIsRepeated();
+        drainInTwoGoes();
         site.amend(new Amendment.Drain("west-2"));
         world.runUntil(() -> world.map().hasRemoved("west-2"));
 
