@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named client asks some kernel where its session is. That kernel holds nothing of it, so its loss must not end the client. */
 class StartDuringALossTest {
@@ -40,6 +41,29 @@ class StartDuringALossTest {
         world.run(Duration.ofMinutes(1));
 
         assertThat(next.await(next.lookup(book, Book.class).write("later"))).containsExactly("once", "later");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the search skips it", withExceptions = AssertionError.class)
+    void soIsOneInARetiredKernel() {
+        String name = site.nameInShard(2);
+        String book = site.nameInShard(0);
+        site.book(book, 0);
+        Client first = world.clientProcess(
+                        "first", "east", options -> options.named(name).onKernel(1))
+                .client();
+        first.await(first.once("key", () -> first.lookup(book, Book.class).write("once")));
+        first.close();
+        site.amend(new Amendment.Retire(List.of(1), ""));
+        world.runUntil(() -> world.map().isRetired(1));
+        world.run(Duration.ofSeconds(5));
+        world.isolate("west");
+
+        Client next = world.clientProcess("next", "east", options -> options.named(name))
+                .client();
+        var retry = next.once("key", () -> next.lookup(book, Book.class).write("once"));
+        assertThat(world.runUntil(retry::isSettled, Duration.ofSeconds(20))).isTrue();
+        assertThat(retry.get()).containsExactly("once");
     }
 
     @Test

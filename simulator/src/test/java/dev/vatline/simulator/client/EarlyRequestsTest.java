@@ -235,6 +235,49 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "a release counts as settling", withExceptions = AssertionError.class)
+    void theyFollowItThoughItsPromiseIsReleased() {
+        Desk desk = slowly("ann");
+        var _ = client.once("key", () -> desk.note(1));
+        answerACall();
+        client.release(desk);
+
+        Desk found = client.await(find("ann"));
+        Promise<Integer> retry = client.once("key", () -> found.note(1));
+        Promise<Integer> later = found.note(2);
+        world.after(Duration.ofMillis(500), () -> world.nodesIn("east").forEach(node -> node.restart()));
+
+        assertThat(client.await(later)).isEqualTo(2);
+        assertThat(client.await(retry)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the refusal stops at room", withExceptions = AssertionError.class)
+    void aCallBehindAWaitForRoomFailsWithTheRetry() {
+        Desk found = targetOfARetryWhoseFirstWaits();
+        var room = client.room(found);
+        Promise<Integer> later = found.note(2);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(client.await(found.notes())).containsExactly(1L);
+        assertFails(later::get, NOT_RUN, "KeyReused");
+        assertSucceeds(room);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing is held once the retry has failed", withExceptions = AssertionError.class)
+    void aCallAfterARetryWasGivenUpDoesNotOvertakeTheFirst() {
+        Desk found = targetOfARetryWhoseFirstWaits();
+        found.tell(2);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        found.tell(3);
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(client.await(found.notes())).startsWith(1L);
+    }
+
+    @Test
     @ExpectedToFail(value = "the first request ran with a failure", withExceptions = AssertionError.class)
     void aRetryGetsItsResultThoughTheCrashBrokeAPromiseOfTheFirst() {
         Desk desk = client.await(find("ann"));
@@ -268,6 +311,16 @@ class EarlyRequestsTest extends ClientTestBase {
     private void assertSucceeds(Promise<?> retry) {
         assertThat(world.runUntil(retry::isSettled, Duration.ofMinutes(2))).isTrue();
         assertThat(retry.failure()).isEmpty();
+    }
+
+    private Desk targetOfARetryWhoseFirstWaits() {
+        Desk desk = slowly("ann", Duration.ofMinutes(2));
+        var _ = client.once("key", () -> desk.note(1));
+        answerACall();
+        client = process.restart();
+        Desk found = client.await(find("ann"));
+        var _ = client.once("key", () -> found.note(1));
+        return found;
     }
 
     private Desk repeatWithACallOnItsResult() {
