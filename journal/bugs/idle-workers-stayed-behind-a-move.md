@@ -12,4 +12,6 @@ Heartbeats from idle workers would cost commits for ever, and would not help old
 
 **Still open.** A feed's `read` that was already waiting needs the old kernel for its one answer. No host knows which of a vat's tables are feeds, and the only way to make a reader ask again is an empty or failed answer, which programs do not expect.
 
+Since this fix, that read also needs each later kernel in which the feed was read, because each promise is forwarded to the next. To resolve each directly, `Feed.Head` would have to keep them all, and release 0.4.0 reads that row too.
+
 **Test.** `MovedQueuesTest`.

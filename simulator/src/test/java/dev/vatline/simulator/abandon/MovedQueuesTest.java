@@ -76,6 +76,36 @@ class MovedQueuesTest {
         assertGetsTheNews(site, early);
     }
 
+    @Test
+    void aWaitingReadDoesNotNeedAKernelThatItsVatOnlyVisited() {
+        loseAVisitedKernel(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its promise is forwarded to one in that kernel", withExceptions = AssertionError.class)
+    void norDoesItIfTheFeedWasReadThere() {
+        loseAVisitedKernel(true);
+    }
+
+    private static void loseAVisitedKernel(boolean isReadThere) {
+        Site site = Site.small();
+        String name = site.nameInShard(0);
+        Hub hub = site.client.await(
+                site.client.create(name, Hub.class, Blueprint.of(Postings.class).onKernel(2)));
+        var early = hub.postings(Feed.Position.START);
+        site.move(name, 1);
+        if (isReadThere) {
+            var _ = hub.postings(Feed.Position.START);
+            site.world.settle();
+        }
+        site.move(name, 2);
+        site.world.leaderOf(1).crash();
+
+        site.clientOn(2).lookup(name, Hub.class).post("news");
+
+        assertGetsTheNews(site, early);
+    }
+
     private static Hub hubInTheSouth(Client client) {
         return client.await(
                 client.create("hub", Hub.class, Blueprint.of(Postings.class).onKernel(2)));
