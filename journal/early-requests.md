@@ -24,7 +24,7 @@ An answer can be a promise that the client decides later, directly or through an
 It follows only the sends since that answer, which has itself followed the rest. If it followed them all, the retry of a method that calls `once` on a stage, and then calls the result, would wait for itself.
 
 A retry whose promises have settled is normally sent unasked. So a process remembers which keys it sent early, and its session's greeting lists those of earlier processes, by hash.
-Only those keys are asked about. If there are 1,000 or more, that process asks about every key.
+It also keeps the hash of a key whose promise it has released. Only those keys are asked about. If there are 1,000 hashes or more, that process asks about every key.
 
 A finished sum can show that a repeat is the same, but not that it is another. So a client that lives sends the ordinary fingerprint afterwards, and the key becomes like any other.
 The session cannot tell a lane from a vat, so a lookup's term has two values, and a key up to 64.
@@ -46,6 +46,7 @@ None of these loses a request. Each has a test in `EarlyRequestsTest` that is ex
 
 - A retry gets `UNKNOWN` if the crash broke one of the early request's promises, since the first request has then run with a failure, and if they number over 1,000, or a lane is beyond the first six lookups.
 - A repeat can hold up an answer, through a plain call on its result or its unsettled target. Its promise may need that answer, so after a minute it gets `UNKNOWN`. If its first request still waits, the calls behind it fail too.
+- A call that is sent after such a repeat has failed can overtake the first request.
 - A repeat whose promise only its own skipped call would decide waits for ever. It looks like one whose promise an operator decides in an hour.
 
 ## Costs

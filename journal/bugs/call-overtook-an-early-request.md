@@ -9,3 +9,9 @@ Found by: a review of the change that [sends requests early](../early-requests.m
 **Fix.** The client knows which keys were sent early, and holds their retries until the session says that the first request has gone on. If such a retry is given up, so are the calls behind it.
 
 **Test.** `EarlyRequestsTest.callsAfterARetryFollowAFirstRequestThatStillWaits` and `theyFailWithTheRetryIfThatHoldsUpAnAnswer`.
+
+**What that missed.** An independent test of the fix on real nodes found three more ways.
+
+- Releasing the promise settles it in the client, which then forgot the key. It now keeps the key's hash, as it does for an earlier process's: `theyFollowItThoughItsPromiseIsReleased`.
+- The refusal stopped at a `room`, and the calls behind that were sent. It now goes on through it: `aCallBehindAWaitForRoomFailsWithTheRetry`.
+- A call that is sent after the retry was given up has nothing to wait behind. This is open: `aCallAfterARetryWasGivenUpDoesNotOvertakeTheFirst`. The retry would have to keep its place after it has failed. That has not been tried.

@@ -9,3 +9,5 @@ Found by: an independent test of `abandon` on real nodes.
 **Fix.** After two seconds without an answer it also tries the kernels in turn, those of its own region first. A kernel without the session turns it away, so only the shard still has one made. A new name must wait, since a dead kernel may have its session. The message now names the shard.
 
 **Test.** `StartDuringALossTest.aNamedSessionIsResumedWhileItsNamesShardIsDown`.
+
+**What that missed.** An independent test of the fix found that the search skipped retired kernels, which still serve their sessions. It now skips only abandoned kernels and aliases: `soIsOneInARetiredKernel`.

@@ -128,12 +128,11 @@ final class Binder {
     }
 
     private void finishKeyLaterIfEarly(Draft request) {
-        var settled = request.awaitable().stream()
-                .filter(Held::isUnsettled)
-                .map(Held::whenSettled)
-                .toArray(CompletableFuture<?>[]::new);
+        List<Held> promises =
+                request.awaitable().stream().filter(Held::isUnsettled).toList();
+        var settled = promises.stream().map(Held::whenSettled).toArray(CompletableFuture<?>[]::new);
         String key = Objects.requireNonNull(request.once).key();
-        var _ = CompletableFuture.allOf(settled).thenRun(() -> earlyKeys.remove(key));
+        var _ = CompletableFuture.allOf(settled).thenRun(() -> earlyKeys.settled(key, promises));
         if (settled.length > 0 && unfinishedBytes < MOST_UNFINISHED_BYTES) {
             unfinishedBytes += request.sizeBytes();
             var _ = CompletableFuture.allOf(settled).thenRun(() -> intake.submit(new Work.FinishKey(request)));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.ToClient;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -13,25 +14,36 @@ import java.util.Set;
  */
 final class EarlyKeys {
     private final Set<String> own = new HashSet<>();
-    private Set<Long> inherited = Set.of();
+
+    /** The hashes of those whose promises this process will not hear of: an earlier one sent them, or it has released a promise. */
+    private final Set<Long> unwatched = new HashSet<>();
+
     private boolean areTooMany;
 
     void inherit(ToClient.OpenKeys keys) {
-        inherited = Set.copyOf(keys.hashes());
-        areTooMany = keys.hashes().size() >= ToClient.OpenKeys.MOST;
+        unwatched.addAll(keys.hashes());
+        areTooMany |= keys.hashes().size() >= ToClient.OpenKeys.MOST;
     }
 
     void add(String key) {
         own.add(key);
     }
 
-    void remove(String key) {
-        own.remove(key);
+    /** A promise that is released settles only here. The request goes on waiting for it. */
+    void settled(String key, List<Held> promises) {
+        if (own.remove(key)
+                && !areTooMany
+                && promises.stream().map(Held::outcome).anyMatch(ClientFailures.RELEASED_UNSETTLED::equals)) {
+            unwatched.add(hash(key));
+            areTooMany = unwatched.size() >= ToClient.OpenKeys.MOST;
+        }
     }
 
     boolean mayHave(String key) {
-        return areTooMany
-                || own.contains(key)
-                || (!inherited.isEmpty() && inherited.contains(Fingerprint.hash(key.getBytes(UTF_8))));
+        return areTooMany || own.contains(key) || (!unwatched.isEmpty() && unwatched.contains(hash(key)));
+    }
+
+    private static long hash(String key) {
+        return Fingerprint.hash(key.getBytes(UTF_8));
     }
 }

@@ -312,11 +312,16 @@ final class Holdback {
         Draft refused = (Draft) request.work;
         refused.refusal = why;
         var behind = new ArrayDeque<>(refused.awaitsFirst ? request.followers : List.of());
+        Set<Waiting> rooms = new HashSet<>();
         for (Waiting waiting = behind.poll(); waiting != null; waiting = behind.poll()) {
             if (waiting.work instanceof Draft draft && draft.refusal == null && draft.hasCall()) {
                 draft.refusal = ClientFailures.BEHIND_REPEAT;
                 behind.addAll(waiting.followers);
                 mustRearrange = true;
+            } else if (waiting.work instanceof Draft draft
+                    && draft.steps.stream().anyMatch(Draft.AwaitRoom.class::isInstance)
+                    && rooms.add(waiting)) {
+                behind.addAll(waiting.followers);
             }
         }
     }

@@ -50,7 +50,8 @@ final class SessionSearch {
             return;
         }
         ClusterMap map = session.route.map();
-        untried.removeIf(seat -> map.isAbandoned(seat.kernel()) || map.isRetired(seat.kernel()));
+        // A retired kernel still serves its sessions. An alias's are in its successor.
+        untried.removeIf(seat -> map.isAbandoned(seat.kernel()) || map.successorOf(seat.kernel()) != seat.kernel());
         ClusterMap.Seat seat = untried.poll();
         if (seat == null) {
             waitNanos = Math.min(2 * waitNanos, LONGEST_WAIT_NANOS);

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A named client asks some kernel where its session is. That kernel holds nothing of it, so its loss must not end the client. */
 class StartDuringALossTest {
@@ -44,7 +43,6 @@ class StartDuringALossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the search skips it", withExceptions = AssertionError.class)
     void soIsOneInARetiredKernel() {
         String name = site.nameInShard(2);
         String book = site.nameInShard(0);

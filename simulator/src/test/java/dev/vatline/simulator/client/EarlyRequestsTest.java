@@ -235,7 +235,6 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a release counts as settling", withExceptions = AssertionError.class)
     void theyFollowItThoughItsPromiseIsReleased() {
         Desk desk = slowly("ann");
         var _ = client.once("key", () -> desk.note(1));
@@ -252,7 +251,6 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "the refusal stops at room", withExceptions = AssertionError.class)
     void aCallBehindAWaitForRoomFailsWithTheRetry() {
         Desk found = targetOfARetryWhoseFirstWaits();
         var room = client.room(found);
