@@ -15,3 +15,5 @@ Found by: a review of the change that [sends requests early](../early-requests.m
 - Releasing the promise settles it in the client, which then forgot the key. It now keeps the key's hash, as it does for an earlier process's: `theyFollowItThoughItsPromiseIsReleased`.
 - The refusal stopped at a `room`, and the calls behind that were sent. It now goes on through it: `aCallBehindAWaitForRoomFailsWithTheRetry`.
 - A call that is sent after the retry was given up has nothing to wait behind. This is open: `aCallAfterARetryWasGivenUpDoesNotOvertakeTheFirst`. The retry would have to keep its place after it has failed. That has not been tried.
+
+A decision that was behind the retry is sent once that has failed, so the calls on its promise overtake too. A review of the second case found it. This is open, and needs the same cure: `norDoesACallOnAPromiseWhoseDecisionWasBehindIt`.

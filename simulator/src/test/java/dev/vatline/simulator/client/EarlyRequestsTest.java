@@ -276,6 +276,19 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
+    @ExpectedToFail(value = "a decision goes on once the retry has failed", withExceptions = AssertionError.class)
+    void norDoesACallOnAPromiseWhoseDecisionWasBehindIt() {
+        Desk found = targetOfARetryWhoseFirstWaits();
+        Deferred<Desk> own = client.newPromise();
+        own.resolver().resolve(found);
+        own.promise().as(Desk.class).tell(2);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(client.await(found.notes())).startsWith(1L);
+    }
+
+    @Test
     @ExpectedToFail(value = "the first request ran with a failure", withExceptions = AssertionError.class)
     void aRetryGetsItsResultThoughTheCrashBrokeAPromiseOfTheFirst() {
         Desk desk = client.await(find("ann"));
