@@ -39,3 +39,16 @@ The same commands, for ccf9e764 and 38b83344, alternately and three times each o
 | Thousands of calls a second | 160, 219, 205 | 157, 161, 134 |
 
 By the medians, p99 rose by 24% and calls fell by 23%. The calls of one build vary by as much. Which fixes cost that was not traced.
+
+## After the fixes of waits and leaks
+
+The same again, with 8a9039c0. No answer was wrong. The runs waited for the host's processors for very different times, so they show little.
+
+| | ccf9e764 | 8a9039c0 |
+|---|---|---|
+| Chain p50, ms | 615, 571, 553 | 611, 570, 606 |
+| Chain p99, ms | 734, 618, 615 | 685, 627, 715 |
+| Thousands of calls a second | 156, 194, 151 | 141, 190, 135 |
+| Wait for processors, s | 373, 65, 1 | 54, 6, 169 |
+
+By the medians, p99 rose by 11% and calls fell by 10%. Calls were lower in every pair. A call sends and allocates about 6% more bytes.
