@@ -8,4 +8,6 @@
 
 **Fix.** It stays taken until the method returns.
 
-**Test.** `ServiceAttemptsIT.aMethodThatOutlastsItsTimeoutKeepsItsPlace`
+It came back once overruns were reported under every policy, since a worker counted that notice as a call that had ended.
+
+**Test.** `WorkersTest.soItDoesWhileOtherLanes*` and `ServiceAttemptsIT.aMethodThatOutlastsItsTimeoutKeepsItsPlace`

@@ -239,7 +239,11 @@ public final class Worker {
         List<AttemptReport> sent = takeUnsent();
         boolean isSuspect = suspects > 0;
         suspects -= isSuspect ? 1 : 0;
-        int room = isSuspect ? 0 : room(sent.size());
+        int room = isSuspect
+                ? 0
+                : room((int) sent.stream()
+                        .filter(each -> Notice.in(each.report()).isEmpty())
+                        .count());
         reserveBatch(room > 0);
         beatLater();
         List<Report> reports = sent.stream().map(AttemptReport::report).toList();

@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded runs of {@link GateStorm}. Set {@code -Dgate.seeds=FROM-TO} for more. */
 final class GateStormTest {
@@ -44,6 +45,14 @@ final class GateStormTest {
                 .filter(symptom -> !symptom.isEmpty())
                 .toList();
         assertThat(symptoms).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after an override, a voter still waits for one that is down",
+            withExceptions = AssertionError.class)
+    void itRecoversFromThisStormToo() {
+        assertThat(new Symptom().apply(61_092_868)).isEmpty();
     }
 
     @ParameterizedTest

@@ -167,6 +167,24 @@ class WorkersTest {
     }
 
     @Test
+    void soItDoesWhileOtherLanesHaveCalls() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT);
+        process.serve(
+                NAME,
+                Shelf.class,
+                _ -> {
+                    runs++;
+                    return process.promise(new CompletableFuture<>());
+                },
+                1);
+        for (int call = 0; call < 3; call++) {
+            var _ = lane(Shelf.class).put(new byte[0]);
+        }
+        world.run(ServicePolicy.DEFAULT.timeout().plusSeconds(10));
+        assertThat(runs).isOne();
+    }
+
+    @Test
     void aStoppingWorkerWaitsForAsLongAsItsServiceAnswers() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(PATIENCE));
         var worker = process.serve(NAME, Shelf.class, _ -> process.promise(new CompletableFuture<>()));
