@@ -9,6 +9,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
@@ -85,6 +86,7 @@ class OverriddenPastTest {
     private String region;
     private String name;
     private int clients;
+    private int version = 5;
 
     @Test
     void otherNodesDoNotRemindTheOnlyKeeperOfIt() {
@@ -242,6 +244,26 @@ class OverriddenPastTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a link skips once, however many overrides it owes", withExceptions = AssertionError.class)
+    void norDoesItIfItsLinkWasIdleSinceAnEarlierOverride() {
+        Supplier<String> diary = startDiary(3);
+        Map<SimulatedNode, Image> old = saveDisks();
+        makeCallsToLose();
+        putBack(old);
+        override();
+
+        assertThat(followACallAfterOverrides(1, diary)).isEqualTo("before");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its kernel opens at version 4", withExceptions = AssertionError.class)
+    void norDoesItIfTheFolderIsFromBeforeTheRaise() {
+        version = 4;
+
+        assertThat(followACallAfterOverrides(1)).isEqualTo("before");
+    }
+
+    @Test
     void aThirdKernelFollowsACallAfterAnOverrideThatLostNoFrame() {
         Supplier<String> diary = startDiary(3);
         Map<SimulatedNode, Image> old = saveDisks();
@@ -268,10 +290,17 @@ class OverriddenPastTest {
 
     /** The diary can never get "after", and so must not get "last". */
     private String followACallAfterOverrides(int overrides) {
-        Supplier<String> diary = startDiary(3);
+        return followACallAfterOverrides(overrides, startDiary(3));
+    }
+
+    private String followACallAfterOverrides(int overrides, Supplier<String> diary) {
         world.run(A_WHILE);
         awaitCheckIn();
         Map<SimulatedNode, Image> old = saveDisks();
+        if (version == 4) {
+            new Operator(world, region).amend(new Amendment.Raise(5));
+            world.run(A_WHILE);
+        }
         if (overrides == 2) {
             makeCallsToLose();
             putBack(old);
@@ -414,7 +443,7 @@ class OverriddenPastTest {
 
     /** The vat's name is listed by its own kernel, which therefore has no link. */
     private void start(int replicas, int ofKernel, String inRegion) {
-        world = World.plan().replicas(replicas).start();
+        world = World.plan().replicas(replicas).clusterVersion(version).start();
         kernel = ofKernel;
         region = inRegion;
         name = kernel == WESTERN ? "escrow" : "fund";
