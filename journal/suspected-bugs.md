@@ -15,6 +15,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | The frames that are under way between survivors are in the command's heap, so millions that wait behind lost ones may not fit. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
+| Sessions | In one run with keys and `abandon`, a vat had one object too many at rest. In one with cuts, an operator's client ended for no known cause. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |
 
 ## Misleading messages
