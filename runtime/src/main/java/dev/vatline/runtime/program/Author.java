@@ -8,9 +8,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Who wrote the {@code hashCode} or the {@code toString} that a class has. */
@@ -43,17 +41,17 @@ enum Author {
         return fields;
     });
 
-    /** A record's fields by name, in the order of its components. */
-    static Map<String, @Nullable Object> componentsOf(Object record) {
-        Map<String, @Nullable Object> components = new LinkedHashMap<>();
-        for (Field field : COMPONENTS.get(record.getClass())) {
-            try {
-                components.put(field.getName(), field.get(record));
-            } catch (IllegalAccessException error) {
-                throw new IllegalStateException(error);
-            }
+    /** A record's fields, in the order of its components. */
+    static List<Field> fieldsOf(Object record) {
+        return COMPONENTS.get(record.getClass());
+    }
+
+    static @Nullable Object read(Field field, Object record) {
+        try {
+            return field.get(record);
+        } catch (IllegalAccessException error) {
+            throw new IllegalStateException(error);
         }
-        return components;
     }
 
     private static Author of(Class<?> type, String name, Class<?> result) {

@@ -28,7 +28,7 @@ public final class OrderedCollections {
                 throw new IllegalArgumentException("duplicate element: " + StableTexts.printable(item));
             }
         }
-        return copyOf(set);
+        return frozen(set);
     }
 
     public static Map<Object, Object> mapOf(Object[] keysAndValues) {
@@ -50,6 +50,10 @@ public final class OrderedCollections {
     public static <T> Set<T> copyOf(Collection<T> items) {
         Set<T> set = new LinkedHashSet<>(items);
         set.forEach(Objects::requireNonNull);
+        return frozen(set);
+    }
+
+    private static <T> Set<T> frozen(Set<T> set) {
         Set<T> view = Collections.unmodifiableSet(set);
         Origins.note(view, set);
         return view;

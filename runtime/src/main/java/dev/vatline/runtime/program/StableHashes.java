@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.values.EnumShape;
+import java.lang.reflect.Field;
 import java.math.MathContext;
 import java.text.CompactNumberFormat;
 import java.text.DecimalFormatSymbols;
@@ -81,9 +82,7 @@ public final class StableHashes {
             case Currency currency -> currency.getCurrencyCode().hashCode();
             case Class<?> type -> nameOf(type).hashCode();
             case Object _ when Author.OF_HASH.get(value.getClass()) == Author.NOBODY -> OF_AN_IDENTITY;
-            case Record _
-            when Author.OF_HASH.get(value.getClass()) == Author.COMPILER ->
-                combine(Author.componentsOf(value).values(), 0, FACTOR, StableHashes::of);
+            case Record _ when Author.OF_HASH.get(value.getClass()) == Author.COMPILER -> ofRecord(value);
             case List<?> items -> combine(items, 1, FACTOR, StableHashes::of);
             case Set<?> items -> combine(items, 0, 1, StableHashes::of);
             case Map<?, ?> map -> combine(map.entrySet(), 0, 1, StableHashes::of);
@@ -101,6 +100,19 @@ public final class StableHashes {
             case Object _ when Author.OF_HASH.get(value.getClass()) == Author.JAR -> ask(value);
             default -> value.hashCode();
         };
+    }
+
+    private static int ofRecord(Object record) {
+        Meter meter = Meter.current();
+        int depth = meter.enter();
+        List<Field> fields = Author.fieldsOf(record);
+        int hash = 0;
+        for (int i = 0; i < fields.size(); i++) {
+            meter.step();
+            hash = FACTOR * hash + of(Author.read(fields.get(i), record));
+        }
+        meter.leave(depth);
+        return hash;
     }
 
     /** The formula of libraries' multisets, some of which work their hash out when they are made. */

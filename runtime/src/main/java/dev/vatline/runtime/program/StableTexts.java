@@ -1,21 +1,17 @@
 package dev.vatline.runtime.program;
 
+import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ReferenceEquality") // What needs no stand-in is returned as it is.
 public final class StableTexts {
-    private static final Pattern HASH_SPECIFIER = Pattern.compile("%[-<$.\\d]*+[hH]");
+    /** What can stand between a format's percent sign and the conversion that asks for a hash. */
+    private static final String HASH_FLAGS = "-<$.0123456789";
+
+    private static final int USUAL_RECORD_CHARS = 64;
 
     private record StandIn(Object value, Supplier<String> text) {
         @Override
@@ -62,9 +61,14 @@ public final class StableTexts {
 
     /** In place of the {@code toString} that a compiler gives a record. */
     public static String ofRecord(Object record) {
-        StringJoiner text = new StringJoiner(", ", record.getClass().getSimpleName() + "[", "]");
-        Author.componentsOf(record).forEach((name, component) -> text.add(name + "=" + printable(component)));
-        return text.toString();
+        StringBuilder text = new StringBuilder(USUAL_RECORD_CHARS);
+        text.append(record.getClass().getSimpleName()).append('[');
+        List<Field> fields = Author.fieldsOf(record);
+        for (int i = 0; i < fields.size(); i++) {
+            text.append(i == 0 ? "" : ", ").append(fields.get(i).getName()).append('=');
+            text.append(printable(Author.read(fields.get(i), record)));
+        }
+        return text.append(']').toString();
     }
 
     /** The value itself, unless it needs a stand-in. */
@@ -83,7 +87,7 @@ public final class StableTexts {
 
     /** A format can also ask for an argument's hash. */
     public static @Nullable Object @Nullable [] formattable(@Nullable Object @Nullable [] arguments, String format) {
-        if (!HASH_SPECIFIER.matcher(format).find()) {
+        if (!asksForAHash(format)) {
             return printableItems(arguments);
         }
         return replaced(
@@ -93,6 +97,19 @@ public final class StableTexts {
                         : new StandIn(each, () -> String.valueOf(printable(each))));
     }
 
+    private static boolean asksForAHash(String format) {
+        boolean isInSpecifier = false;
+        for (int i = 0; i < format.length(); i++) {
+            char next = format.charAt(i);
+            if (isInSpecifier && (next == 'h' || next == 'H')) {
+                return true;
+            }
+            isInSpecifier = next == '%' || (isInSpecifier && HASH_FLAGS.indexOf(next) >= 0);
+        }
+        return false;
+    }
+
+    /** The turn is charged for what this allocates, so it copies nothing. */
     private static boolean showsAnIdentity(Object value) {
         if (value instanceof String) {
             return false;
@@ -103,25 +120,39 @@ public final class StableTexts {
         }
         Meter meter = Meter.current();
         int depth = meter.enter();
-        boolean shows = false;
-        for (Iterator<?> parts = partsOf(value, author).iterator(); !shows && parts.hasNext(); ) {
-            Object part = parts.next();
-            shows = part != null && part != value && showsAnIdentity(part);
-        }
+        boolean shows = switch (value) {
+            case Collection<?> items -> anyShowsOne(items, value);
+            case Map<?, ?> map -> anyShowsOne(map.keySet(), value) || anyShowsOne(map.values(), value);
+            case Map.Entry<?, ?> entry -> showsOne(entry.getKey(), value) || showsOne(entry.getValue(), value);
+            case Optional<?> optional -> showsOne(optional.orElse(null), value);
+            case AtomicReference<?> box -> showsOne(box.get(), value);
+            default -> author == Author.COMPILER && anyComponentShowsOne(value);
+        };
         meter.leave(depth);
         return shows;
     }
 
-    private static Collection<?> partsOf(Object value, Author author) {
-        return switch (value) {
-            case Collection<?> items -> items;
-            case Map<?, ?> map ->
-                Stream.concat(map.keySet().stream(), map.values().stream()).toList();
-            case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
-            case Optional<?> optional -> Collections.singleton(optional.orElse(null));
-            case AtomicReference<?> box -> Collections.singleton(box.get());
-            default -> author == Author.COMPILER ? Author.componentsOf(value).values() : List.of();
-        };
+    private static boolean anyShowsOne(Collection<?> parts, Object whole) {
+        for (Object part : parts) {
+            if (showsOne(part, whole)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean anyComponentShowsOne(Object record) {
+        List<Field> fields = Author.fieldsOf(record);
+        for (int i = 0; i < fields.size(); i++) {
+            if (!fields.get(i).getType().isPrimitive() && showsOne(Author.read(fields.get(i), record), record)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean showsOne(@Nullable Object part, Object whole) {
+        return part != null && part != whole && showsAnIdentity(part);
     }
 
     private static String textOf(Object value) {
@@ -146,7 +177,18 @@ public final class StableTexts {
 
     private static @Nullable Object @Nullable [] replaced(
             @Nullable Object @Nullable [] items, UnaryOperator<@Nullable Object> change) {
-        return items == null ? null : Arrays.stream(items).map(change).toArray();
+        if (items == null) {
+            return null;
+        }
+        @Nullable Object[] changed = items;
+        for (int i = 0; i < items.length; i++) {
+            Object item = change.apply(items[i]);
+            if (item != items[i]) {
+                changed = changed == items ? Arrays.copyOf(items, items.length, Object[].class) : changed;
+                changed[i] = item;
+            }
+        }
+        return changed;
     }
 
     /** @param copies so that an array which holds itself still does */

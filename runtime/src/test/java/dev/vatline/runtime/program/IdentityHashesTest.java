@@ -157,6 +157,23 @@ class IdentityHashesTest {
                 result = Arrays.deepToString(nested) + Arrays.deepHashCode(nested);""")).isEqualTo(Arrays.deepToString(nested) + Arrays.deepHashCode(nested));
     }
 
+    /** Release 0.4.0 fitted each count in 64 MiB. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            80000   | String.format("B%07d", i)
+            1000000 | key.hashCode()
+            250000  | key.toString()
+            180000  | String.valueOf(key)
+            200000  | Arrays.toString(new Object[] {"a", i})
+            140000  | Set.of(1, 2)
+            """)
+    void aValueWithNoIdentityTakesLittleOfTheTurnsMemory(long count, String statement) {
+        long times = count * Meter.MAX_ALLOCATED_BYTES / (64 << 20);
+        String loop = "var key = new Key(\"ann\", 5L); int i = 0; for (; i < %d; i++) %s; result = i;".formatted(times, statement);
+
+        assertThat(run(List.of(), loop)).isEqualTo(times);
+    }
+
     private static void assertHashedByName(List<Class<?>> libraries, String hash) {
         List<?> both = (List<?>) run(libraries, """
                 result = Stream.of(
