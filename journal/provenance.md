@@ -29,6 +29,8 @@ The key is taken for the entity, as in SQL, because the only other answer is to 
 Likewise take a turn that reads that row and puts `Day(100)` under another key. One program archives the day, and the fee must go with it. Another opens the next day with the same balance, and must not charge the fee twice.
 Their running jars and their rows are the same too. It is taken for a stranger, and the first row keeps its fee. If the turn also removes that row, it is parked, so the last copy of a fee is never lost in this way.
 
-Parking would be safe in both. But it would have to park every turn that reads such a row and saves a record of its class, so a rollback would stop every ledger. Both are known issues.
+A removed component has the same pair. A turn reads `Bill(payer = "ann")`, whose card was removed, and puts `Bill("bo")`. One program has corrected a name, and a rollback must show the card. Another has begun Bo's bill, and must not.
+
+Parking would be safe in the first two. But it would have to park every turn that reads such a row and saves a record of its class, so a rollback would stop every ledger. All are known issues.
 
 **Checked** by `RandomHistoriesTest`: 300 seeds of 400 turns among three versions, against an array of whole records. `RandomRemovalsTest` adds removals, renamings and dropped tables.

@@ -6,6 +6,9 @@ Found by: an independent test of [the fix for harmless drains](harmless-drain-wa
 
 **Cause.** Any constructor was thought to copy its collections, which hides which copy was put.
 
-**Fix.** None: it is a known issue. Making the record again from its own components was tried, to see whether it keeps them. But a constructor that sorts a copy of only an unsorted list then passed for one that checks, and a payment to oneself lost its debit in silence. A needless refusal is the lesser harm.
+**Fix.** A deployed record is marked if its constructor's bytecode assigns no parameter that could hold a collection, and gives each to its field. A collection that such a record no longer has may be changed after the put.
+A change before the put is judged as it was.
 
-**Test.** `UnsavedChangesTest.aBatchThatWasTaken*`.
+Making the record again from its own components was tried first, to see whether it keeps them. But a constructor that sorts a copy of only an unsorted list then passed for one that checks, and a payment to oneself lost its debit in silence.
+
+**Tests.** `UnsavedChangesTest.aBatchThatWasTaken*`, `aPaymentToOneself*`, `PlainRecordsTest`. `soMayOneFromARecordThatCopies` is expected to fail.

@@ -12,11 +12,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -42,6 +44,13 @@ final class Contents {
                 }
             }
             return false;
+        }
+
+        /** The items that it now has, and that equal none that it had. */
+        Set<@Nullable Object> gained() {
+            Set<@Nullable Object> gained = new HashSet<>(itemsOf(object));
+            items.forEach(gained::remove);
+            return gained;
         }
 
         boolean canChange() {
@@ -96,16 +105,21 @@ final class Contents {
 
     /** Whether a record's constructor may have copied the collections that it was made with. */
     boolean mayBeCopied() {
-        return mayCopy(value);
+        return mayCopy(value, RecordType::isPlain);
     }
 
-    private static boolean mayCopy(@Nullable Object part) {
+    /** Whether its records hold the very collections that they were made with, though their constructors may have changed those. */
+    boolean hasGivenCollections() {
+        return !mayCopy(value, RecordType::keepsCollections);
+    }
+
+    private static boolean mayCopy(@Nullable Object part, Predicate<RecordType> isTrusted) {
         if (!(part instanceof Record)) {
             return false;
         }
         RecordType type = RecordType.of(part.getClass());
-        return type.isPlain()
-                ? Arrays.stream(type.components(part)).anyMatch(Contents::mayCopy)
+        return isTrusted.test(type)
+                ? Arrays.stream(type.components(part)).anyMatch(each -> mayCopy(each, isTrusted))
                 : !of(part).containers.isEmpty();
     }
 

@@ -69,6 +69,7 @@ final class EarlierCopies {
         boolean isShared = copies.stream().anyMatch(copy -> copy.hasAnyOf(kept));
         boolean isPutBack = put.containers().stream().anyMatch(this::isOfAnEarlierCopy);
         Set<Object> joined = join(copies, kept);
+        ItemOrigins origins = new ItemOrigins(copies, put);
         if (isPutBack || (copies.size() > 1 && (isShared || mayBeMadeFrom(copies, put)))) {
             List<Contents> used = copies.stream()
                     .filter(copy -> updated == null ? copy.hasAnyOf(kept) : copy.value() == updated)
@@ -77,9 +78,14 @@ final class EarlierCopies {
             Set<Object> saved = Contents.objectsOf(put.containers().stream());
             for (Contents copy : copies) {
                 boolean isSource = sources.size() == 1 && sources.getFirst() == copy;
-                boolean isWhole = copy != before || isPutBack || !isShared || put.mayBeCopied();
                 if (!isSource) {
-                    boolean isSavedSoFar = copy.hasChanged() && copy.areChangesIn(put.value());
+                    boolean isChanged = copy.hasChanged();
+                    boolean isWhole = copy != before
+                            || isPutBack
+                            || !isShared
+                            || (isChanged ? put.mayBeCopied() : !put.hasGivenCollections());
+                    boolean isSavedSoFar =
+                            isChanged && (copy.areChangesIn(put.value()) || origins.isUsedWhereChanged(copy));
                     Contents watched = isSavedSoFar ? Contents.of(copy.value()) : copy;
                     watched.containers().stream()
                             .filter(each ->
@@ -88,6 +94,9 @@ final class EarlierCopies {
                 }
             }
         }
+        origins.withLostItems(updated).stream()
+                .filter(wasReturned)
+                .forEach(each -> outdated.putIfAbsent(each.object(), each));
         if (isPutBack) {
             put.containers().forEach(each -> spent.remove(each.object()));
             spent.forEach(outdated::putIfAbsent);

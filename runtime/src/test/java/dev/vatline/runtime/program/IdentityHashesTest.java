@@ -169,7 +169,8 @@ class IdentityHashesTest {
             """)
     void aValueWithNoIdentityTakesLittleOfTheTurnsMemory(long count, String statement) {
         long times = count * Meter.MAX_ALLOCATED_BYTES / (64 << 20);
-        String loop = "var key = new Key(\"ann\", 5L); int i = 0; for (; i < %d; i++) %s; result = i;".formatted(times, statement);
+        String loop = "var key = new Key(\"ann\", 5L); int i = 0; for (; i < %d; i++) %s; result = i;"
+                .formatted(times, statement);
 
         assertThat(run(List.of(), loop)).isEqualTo(times);
     }

@@ -96,13 +96,22 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A constructor that only checks is taken for one that copies",
-            withExceptions = AssertionError.class)
     void aBatchThatWasTakenFromACheckedRecordMayBeSorted() {
+        requireBatchMayBeSorted("if (n < 0) throw new IllegalArgumentException();");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A constructor that copies would hide that it is put back",
+            withExceptions = AssertionError.class)
+    void soMayOneFromARecordThatCopies() {
+        requireBatchMayBeSorted("due = new ArrayList<>(due);");
+    }
+
+    private static void requireBatchMayBeSorted(String constructor) {
         String members = """
-                record R(long n, List<Long> due, List<Long> owners) { R { if (n < 0) throw new IllegalArgumentException(); } }
-                Table<Long, R> t = table(); A() { t.put(1L, new R(1, List.of(2L), List.of(7L))); }""";
+                record R(long n, List<Long> due, List<Long> owners) { R { %s } }
+                Table<Long, R> t = table(); A() { t.put(1L, new R(1, List.of(2L), List.of(7L))); }""".formatted(constructor);
         String flush = """
                 case '' -> { var batch = t.update(1L, r -> { r.due().add(1L); return r; }).due();
                   t.update(1L, r -> new R(r.n(), new ArrayList<>(), r.owners())); Collections.sort(batch); }""";
@@ -123,9 +132,80 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
     void aChangeToASecondCopyFailsTheTurnIfWhatIsPutIsLikeNeither() {
         assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A turn may use up a copy that it only reads", withExceptions = AssertionError.class)
+    void soDoesTakingAnItemFromIt() {
+        assertThat(run("queues.get(1L).poll(); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    @Test
+    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
+    void soDoesAddingOneIfWhatIsPutHasNoneOfTheRowsItems() {
+        assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek() + 1)));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    private static String runOnTexts(String statements) {
+        String members = """
+                record Log(List<String> lines, List<String> tags) { Log { lines = new ArrayList<>(lines); tags = new ArrayList<>(tags); } }
+                Table<Long, Log> logs = table(); Table<Long, List<String>> t = table(); Table<Long, Map<String, Long>> nets = table();
+                A() { logs.put(1L, new Log(List.of("a", "b"), List.of())); t.put(1L, List.of("a", "b")); nets.put(1L, Map.of("a", 500L)); }
+                static List<String> plus(List<String> all, String one) { return Stream.concat(all.stream(), Stream.of(one)).toList(); }
+                static Map<String, Long> plus(Map<String, Long> all, String key) { var m = new HashMap<>(all); m.merge(key, 900L, Long::sum); return m; }""";
+        return new Versions(
+                        source(members, "case '' -> { %s }".formatted(statements), "t.get(1L) + logs.get(1L).lines()"))
+                .run("");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t.get(1L).add('fee'); t.put(1L, plus(t.get(1L), 'c'));",
+                "t.update(1L, l -> l).add('fee'); t.update(1L, l -> plus(l, 'c'));",
+                "nets.get(1L).merge('a', 30L, Long::sum); nets.update(1L, net -> plus(net, 'b'));",
+                "List<String> a = t.get(1L), b = t.get(1L); a.add('debit'); b.add('credit'); t.put(1L, plus(a, 'c')); t.put(1L, plus(b, 'c'));",
+                "Log a = logs.get(1L), b = logs.get(1L); a.tags().add('fee'); logs.put(1L, new Log(a.lines(), b.tags()));",
+                "Log a = logs.get(1L), b = logs.get(1L); a.lines().add('fee'); logs.put(1L, new Log(b.lines(), a.lines().subList(0, 1)));"
+            })
+    void theItemsThatArePutShowThatAnotherCopyWasUsed(String statements) {
+        assertThat(runOnTexts(statements)).startsWith("failed: UnsavedChange");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            logs.get(1L); var l = logs.get(1L).lines(); l.add('c'); logs.put(1L, new Log(l.subList(1, 3), List.of())); | [a, b][b, c]
+            t.get(1L); var l = t.get(1L); l.add('c'); t.put(1L, List.of(l.get(0)));                         | [a][a, b]
+            var l = t.get(1L); l.add('c'); t.update(1L, old -> List.of(l.get(0)));                          | [a][a, b]
+            var due = t.get(1L); due.remove('b'); t.update(1L, old -> List.of(old.get(1)));                 | [b][a, b]
+            Collections.reverse(t.get(1L)); t.update(1L, old -> plus(old, 'c'));                            | [a, b, c][a, b]
+            var l = t.get(1L); l.add('fee'); t.update(1L, old -> plus(old, 'c')); t.put(2L, l);             | [a, b, c][a, b]
+            nets.get(1L).merge('a', 900L, Long::sum); nets.update(1L, net -> plus(plus(net, 'a'), 'b'));    | [a, b][a, b]
+            var own = new ArrayList<>(List.of('x')); t.put(1L, own); own.add('y'); t.update(1L, old -> plus(old, 'c')); | [x, c][a, b]
+            """)
+    void orThatNothingIsLost(String statements, String rows) {
+        assertThat(runOnTexts(statements)).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "R { Objects.requireNonNull(due); }",
+                "R { if (due.size() > 1 && due.get(0) > due.get(1)) due = new ArrayList<>(new TreeSet<>(due)); }"
+            })
+    void aPaymentToOneselfFailsThoughTheConstructorKeptItsArguments(String constructor) {
+        String members = "record R(List<Long> due, List<Long> owners) {" + constructor
+                + "} Table<Long, R> t = table(); A() { t.put(1L, new R(List.of(9L), List.of(7L))); }";
+        String pay = """
+                case '' -> { R a = t.update(1L, r -> r), b = t.get(1L);
+                  for (R r : List.of(b, a)) { r.due().add(r == a ? 1L : 2L); t.put(1L, new R(r.due(), b.owners())); } }""";
+
+        assertThat(new Versions(source(members, pay, "t.get(1L).due()")).run(""))
                 .startsWith("failed: UnsavedChange");
     }
 
@@ -147,7 +227,7 @@ class UnsavedChangesTest {
 
     /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. {@code -Dseeds=N} runs more. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "Acct { holds = new ArrayList<>(holds); }"})
+    @ValueSource(strings = {"", "Acct { Objects.requireNonNull(holds); }", "Acct { holds = new ArrayList<>(holds); }"})
     void whateverAMapWouldKeepReachesTheRowOrTheTurnFails(String constructor) {
         String members = "record Acct(List<Long> holds) {" + constructor + """
                 } Table<Long, Acct> t = table();
@@ -174,7 +254,7 @@ class UnsavedChangesTest {
         Random random = new Random(1);
         int ran = 0;
         for (int i = 0; i < 5000 * Long.getLong("seeds", 1); i++) {
-            String script = script(random, !constructor.isEmpty());
+            String script = script(random, constructor.contains("new"));
             String lost = app.run(script);
             if (!lost.startsWith("failed: UnsavedChange")) {
                 assertThat(lost).as("%s", script).isEqualTo("[]");
