@@ -35,7 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -46,7 +46,10 @@ import org.jspecify.annotations.Nullable;
 public final class KernelPrograms implements Programs, Surroundings {
     /** A program as this kernel has it. */
     private record Installed(
-            Installation installation, LoadedProgram current, RemovedComponents removed, Set<String> known) {}
+            Installation installation,
+            LoadedProgram current,
+            RemovedComponents removed,
+            BiPredicate<Class<?>, String> skipped) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -272,7 +275,7 @@ public final class KernelPrograms implements Programs, Surroundings {
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
                         .doubting(installation.doubtful())
-                        .knowing(jar.equals(program.current()) ? program.known() : Set.of())
+                        .skipping(jar.equals(program.current()) ? program.skipped() : (_, _) -> false)
                         .without(program.removed()),
                 jar.codeOf(programOf(delivery)));
     }
@@ -292,14 +295,14 @@ public final class KernelPrograms implements Programs, Surroundings {
     private Installed withHistory(Installation installation, LoadedProgram current, Delivery delivery) {
         if (installation.doubtful().isEmpty()
                 || !(findHostRow("histories", programOf(delivery), delivery) instanceof Schema history)) {
-            return new Installed(installation, current, RemovedComponents.NONE, Set.of());
+            return new Installed(installation, current, RemovedComponents.NONE, (_, _) -> false);
         }
         Removals removals = new Removals(history);
         byte[] jar = jar(installation.current(), delivery);
         RemovedComponents removed = history.hasRemovedComponents()
                 ? removals.seenBy(installation.current(), jar, current)
                 : RemovedComponents.NONE;
-        return new Installed(installation, current, removed, removals.knownTo(jar, current));
+        return new Installed(installation, current, removed, removals.skippedByAll(jar, current));
     }
 
     /** A jar that an earlier release deployed runs only if this one would deploy it. */

@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -97,21 +98,30 @@ public record Removals(Schema history) {
         return new RemovedComponents(names, later);
     }
 
-    /** The names of components and fields that this version has wherever any version has. */
-    public Set<String> knownTo(byte[] jar, LoadedProgram program) {
-        Map<String, Part> running = partsOf(jar, program).parts();
+    /** Whether no version reads a name that this one lacks, wherever this one reads a class of record. */
+    public BiPredicate<Class<?>, String> skippedByAll(byte[] jar, LoadedProgram program) {
+        SchemaBuilder running = partsOf(jar, program);
         Set<String> names = new HashSet<>(history.hasLostVersions() ? Set.of() : history.componentNames());
+        Map<String, Set<String>> read = new HashMap<>();
         history.parts().forEach((path, part) -> {
-            Part own = running.get(path);
+            Part own = running.parts().get(path);
             if (own == null) {
-                names.remove(
-                        path.substring(Math.min(path.length(), part.parent().length() + 1)));
+                String name =
+                        path.substring(Math.min(path.length(), part.parent().length() + 1));
+                Class<?> record = running.classesByForm().get(part.parent());
+                if (record != null) {
+                    read.computeIfAbsent(record.getName(), _ -> new HashSet<>()).add(name);
+                } else if (!history.isComplete()) {
+                    // An earlier release may have had another path for one of this version's places.
+                    names.remove(name);
+                }
             } else if (!own.sameAs().equals(part.sameAs())) {
                 // Another version has there a record whose parts are listed elsewhere.
                 names.clear();
             }
         });
-        return names;
+        return (record, name) -> names.contains(name)
+                && !read.getOrDefault(record.getName(), Set.of()).contains(name);
     }
 
     private static SchemaBuilder partsOf(byte[] jar, LoadedProgram program) {

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -61,7 +62,7 @@ public final class TurnScope implements Scope {
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
-    private Set<String> known = Set.of();
+    private BiPredicate<Class<?>, String> isSkippedByAll = (_, _) -> false;
     private Function<Class<?>, List<EarlierForm>> earlierForms = _ -> List.of();
     private @Nullable UnsealedTimers timers;
     private @Nullable AdoptedClasses adopter;
@@ -88,9 +89,9 @@ public final class TurnScope implements Scope {
         return this;
     }
 
-    /** Says which of those names this version has wherever another has. */
-    public TurnScope knowing(Set<String> names) {
-        known = names;
+    /** Says which of those names no version would read in the place of a class of record. */
+    public TurnScope skipping(BiPredicate<Class<?>, String> byAll) {
+        isSkippedByAll = byAll;
         return this;
     }
 
@@ -221,7 +222,7 @@ public final class TurnScope implements Scope {
         for (Unknown component : kept.stillWanted(record.getClass(), components)) {
             if (doubtful.isPresent()
                     && doubtful.get().contains(component.name())
-                    && !known.contains(component.name())) {
+                    && !isSkippedByAll.test(record.getClass(), component.name())) {
                 throw new ValueException(
                         ValueException.Kind.WOULD_LOSE_DATA,
                         "a result has a " + record.getClass().getSimpleName() + " with "

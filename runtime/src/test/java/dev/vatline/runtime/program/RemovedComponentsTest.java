@@ -143,9 +143,38 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A result does not say which program wrote it", withExceptions = AssertionError.class)
     void norIsItIfThatWasAddedToAnotherRecord() {
         upgrade(CARD, FEE);
+        rollBackTo(1);
+
+        assertThat(takenFrom(new Charged("bo", 25))).isEqualTo("bo");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"long fee;", "record Charge(long fee) {} Table<Long, Charge> charges = table();"})
+    void norIfItIsInANewFieldOrTable(String members) {
+        upgradeTo(source(CARD, "").replace("String taken;", "String taken; " + members));
+        rollBackTo(1);
+
+        assertThat(takenFrom(new Charged("bo", 25))).isEqualTo("bo");
+    }
+
+    @Test
+    void itIsIfTheNewerVersionGaveTheStepAWiderClass() {
+        upgradeTo(source(CARD, "")
+                        .replace("got(Promise<Pay>", "got(Promise<Wide>")
+                        .replace("take(found.get());", "")
+                        .replace("after(found).got(found);", "")
+                + "record Wide(String id" + CARD + FEE + ") {}");
+        rollBackTo(1);
+
+        assertThat(takenFrom(new Charged("bo", 25))).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A result does not say which program wrote it", withExceptions = AssertionError.class)
+    void anotherProgramsResultIsNotParkedThoughTheNewerVersionReadMoreOfIt() {
+        upgrade(CARD + FEE, "");
         rollBackTo(1);
 
         assertThat(takenFrom(new Charged("bo", 25))).isEqualTo("bo");
@@ -278,9 +307,13 @@ class RemovedComponentsTest {
     }
 
     private byte[] upgrade(String ofPay, String ofRefund) {
-        return upgradeTo(PROGRAM.replace("OF_PAY", ofPay)
+        return upgradeTo(source(ofPay, ofRefund));
+    }
+
+    private static String source(String ofPay, String ofRefund) {
+        return PROGRAM.replace("OF_PAY", ofPay)
                 .replace("OF_REFUND", ofRefund)
-                .replace("NULLS", ofPay.replaceAll(", [^,]*", ", Optional.empty()")));
+                .replace("NULLS", ofPay.replaceAll(", [^,]*", ", Optional.empty()"));
     }
 
     private byte[] upgradeTo(String source) {
