@@ -40,13 +40,17 @@ Large tables are estimated from one row in 16, which is poor when rows differ mu
 The first version treated a refusal like any failure, and the test's disk filled all the same, after 36 calls. A failed call is kept for a retry, which stores the very bytes that were refused.
 So such a call is not kept: if its caller never looks, only its failure is listed. A one-way call is parked instead.
 
-A call that throws for its own reasons is always kept. Its caller may never look, and a one-way call has none:
+A call that throws for its own reasons is kept. Its caller may never look, and a one-way call has none:
 
 | A one-way call that throws in a full vat | What is wrong with it |
 |---|---|
 | Park it (built, and undone) | Its object can then be neither read nor emptied. The calls behind it take the same disk. |
 | List it without its message | It throws away arguments that were confirmed as saved, and that nobody else has. |
-| Keep it (chosen) | The vat passes its quota, until an operator dismisses the failures. They count, so it can grow in no other way. |
+| Always keep it (built, and undone) | One caller can fill the disk, which stops every neighbour. |
+| Keep it within a reserve, and past that treat it like a call that grows the vat (chosen) | The object waits for an operator in the end, as it would if those calls had succeeded. Its senders are then slowed, so the disk is safe. |
+
+The reserve is half the quota, and at least 4 MiB. Kept calls have no counter of their own, and one could not be filled for those that are already saved. So the reserve is used up by the lesser of two bounds on them: how far the vat is past its quota, and what it has outside tables.
+A call with a caller is told `OverQuota` past the reserve. An earlier reserve told it what was thrown and silently kept nothing, so that a retry of all failures missed it.
 
 Results cannot be held to a quota either. Take two histories in which a vat saves the promises of 60 calls. In one the results are empty, and in the other each has 16 MiB. No node can tell them apart until the callees have run and committed, and then each result must be kept somewhere, or lost.
 To reserve the largest value for each promise would let a vat with 1 GiB await 64 calls. So results count once they come, and stop the vat's next growth.

@@ -86,6 +86,14 @@ public final class SavedSizes {
                 + itemBytes * (saved.objects + saved.tableRows + saved.references + saved.continuations);
     }
 
+    /** The part of {@link #weight} that is in no table. Failed calls that are kept are in it, as steps. */
+    public long weightOutsideTables(long vat, int itemBytes) {
+        Counts counts = isListed(vat) ? counters.peek(vat) : null;
+        return counts == null
+                ? 0
+                : counts.bytes + itemBytes * (counts.objects + counts.references + counts.continuations);
+    }
+
     /** Returns false if a vat has been weighed, or is being. Version 4 could not store the result. */
     public boolean startWeighing(long vat) {
         Counts counts = counters.peek(vat);

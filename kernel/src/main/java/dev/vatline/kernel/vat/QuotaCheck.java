@@ -23,6 +23,9 @@ record QuotaCheck(
     /** Deleting much takes steps, so a full vat may still have this many small ones. */
     private static final int FREE_STEPS = 1000;
 
+    /** Failed calls may pass a quota by half of it, or by this much. */
+    private static final long LEAST_RESERVE_BYTES = 4 << 20;
+
     /**
      * @param endedStep the message of the step that the turn uses up, if it is one
      * @param upgrade the acts that only bring the turn's object up to date, which no turn could do without
@@ -45,6 +48,18 @@ record QuotaCheck(
         growth.stateBytes -= Math.max(0, forced.stateBytes);
         growth.stepBytes -= Math.max(0, forced.stepBytes);
         return isFree(vat, growth) ? null : refusal;
+    }
+
+    /** A call that throws is kept for a retry, so it grows its vat too. It has a reserve, so that a full vat goes on working. */
+    Outcome.@Nullable Failure checkFailedCall(Vat vat) {
+        long mostKeptBytes = sizes.weightOutsideTables(vat.id, Growth.ITEM_BYTES);
+        Outcome.Failure refusal = mostKeptBytes <= LEAST_RESERVE_BYTES ? null : refusal(vat, Growth.ITEM_BYTES);
+        if (refusal == null) {
+            return null;
+        }
+        long quotaBytes = surroundings.quotaBytes(vat.name, kernel);
+        long reserveBytes = Math.max(LEAST_RESERVE_BYTES, quotaBytes / 2);
+        return Math.min(mostKeptBytes, weight(vat) - quotaBytes) > reserveBytes ? refusal : null;
     }
 
     /** Follows a turn's effects. */

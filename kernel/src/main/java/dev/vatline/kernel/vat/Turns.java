@@ -359,7 +359,14 @@ public final class Turns {
                 breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             }
             if (breach == null) {
-                breach = quotas.check(vat, turn.acts(), endedStep, () -> upgrade(turn));
+                // A step, or a call that was kept before, only takes its own place.
+                boolean isNewlyKept = endedStep == null
+                        && !turn.isParked()
+                        && turn.outcome() instanceof Outcome.Failure
+                        && turn.acts().isEmpty();
+                breach = isNewlyKept
+                        ? quotas.checkFailedCall(vat)
+                        : quotas.check(vat, turn.acts(), endedStep, () -> upgrade(turn));
             }
             if (breach != null) {
                 return breach;

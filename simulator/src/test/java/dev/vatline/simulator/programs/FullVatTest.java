@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
@@ -21,6 +22,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -34,6 +36,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class FullVatTest {
     private static final int QUOTA_BYTES = 256 << 10;
     private static final int PAGE_BYTES = 50_000;
+    private static final int LARGE_QUOTA_BYTES = 8 << 20;
+    private static final int VOLUME_BYTES = 1_000_000;
     private static final int PAGES = 60;
     private static final int LINE_BYTES = 2000;
     private static final int LINES = 3000;
@@ -199,11 +203,15 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its caller may never look, so it must be kept", withExceptions = AssertionError.class)
-    void keptFailuresStopAtTheQuota() {
-        assertStaysNearItsQuota(number -> {
-            var _ = archive.decline(page(number));
-        });
+    void keptFailuresStopAtTheirReserve() {
+        List<Promise<Void>> unseen = new ArrayList<>();
+
+        assertStaysNear(LARGE_QUOTA_BYTES, number -> unseen.add(archive.decline(volume(number))));
+
+        assertThat(unseen.getFirst().failure().orElseThrow().getMessage()).contains("not wanted");
+        assertThat(unseen.getLast().failure().orElseThrow().type()).isEqualTo("OverQuota");
+        assertThat(unseen.getLast().failure().orElseThrow().certainty()).isEqualTo(Failure.Certainty.NOT_RUN);
+        assertThat(client.await(archive.write(1))).isEqualTo(page(1));
     }
 
     @Test
@@ -222,11 +230,39 @@ class FullVatTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nobody else could repeat such a call, so it must be kept",
-            withExceptions = AssertionError.class)
-    void failedOneWayCallsStopAtTheQuota() {
-        assertStaysNearItsQuota(number -> archive.reject(page(number)));
+    void failedOneWayCallsWaitPastTheirReserveAndNoneIsLost() {
+        limit("archive", LARGE_QUOTA_BYTES);
+        for (int number = 0; number < 20; number++) {
+            archive.reject(volume(number));
+            world.run(Duration.ofSeconds(1));
+        }
+
+        List<Unobserved> kept = world.kernel(0).failures();
+        assertThat(kept.size() * VOLUME_BYTES).isBetween(LARGE_QUOTA_BYTES, 2 * LARGE_QUOTA_BYTES);
+        assertThat(world.kernel(0).parkedTurns()).map(it -> it.failure().type()).containsExactly("OverQuota");
+
+        kept.forEach(it -> decide(AdminRequest.Decide.Action.DISMISS, it.id()));
+        decide(
+                AdminRequest.Decide.Action.RETRY,
+                world.kernel(0).parkedTurns().getFirst().id());
+        world.settle();
+
+        assertThat(world.kernel(0).parkedTurns()).isEmpty();
+        assertThat(world.kernel(0).failures()).hasSize(20 - kept.size()).noneMatch(it -> it.object() == Names.NONE);
+    }
+
+    @Test
+    void tablesDoNotUseUpThatReserve() {
+        IntStream.range(0, 10).forEach(number -> client.await(archive.file(number, volume(number))));
+        limit("archive", QUOTA_BYTES);
+        world.losePower();
+        world.heal();
+
+        archive.reject(page(0));
+        world.settle();
+
+        assertThat(world.kernel(0).parkedTurns()).isEmpty();
+        assertThat(world.kernel(0).failures()).hasSize(1).noneMatch(it -> it.object() == Names.NONE);
     }
 
     @Test
@@ -395,14 +431,27 @@ class FullVatTest {
     }
 
     private void assertStaysNearItsQuota(IntConsumer addPage) {
-        limit("archive", QUOTA_BYTES);
+        assertStaysNear(QUOTA_BYTES, addPage);
+    }
+
+    private void assertStaysNear(int quotaBytes, IntConsumer addPage) {
+        limit("archive", quotaBytes);
         long bytesBefore = storedBytes();
         for (int number = 0; number < PAGES; number++) {
             addPage.accept(number);
             world.run(Duration.ofSeconds(1));
         }
 
-        assertThat(storedBytes() - bytesBefore).isLessThan(2L * QUOTA_BYTES);
+        assertThat(storedBytes() - bytesBefore).isLessThan(2L * quotaBytes);
+    }
+
+    private void decide(AdminRequest.Decide.Action action, long id) {
+        var request = new AdminRequest.Decide(0, action, new long[] {id}, "", id);
+        assertThat(world.await(world.operator("east").ask(request))).isEqualTo(new AdminReply.Decided(1));
+    }
+
+    private static byte[] volume(int number) {
+        return Arrays.copyOf(page(number), VOLUME_BYTES);
     }
 
     private long storedBytes() {
