@@ -85,7 +85,7 @@ Every founder starts on an empty folder with its first configuration, and gets `
 1. The cluster is new.
 2. It has run, and perhaps revoked that token, and no volume is mounted.
 
-It must be founded in the first, and not in the second. [A note on the operator's machine](bugs/init-founded-a-cluster-twice.md) parts them where there is one. A secret for `init` alone would keep the revoked token out,
+It must be founded in the first, and not in the second. [A note on the operator's machine](bugs/init-founded-a-cluster-twice.md) parts them where there is one, and so does [a founder's note of the revocation](bugs/revoked-first-token-founded-a-cluster.md). A secret for `init` alone would keep the revoked token out,
 but would be just as impossible to revoke, and every installation would need another step. That was not built.
 
 ## A move whose target restarts as it ends

@@ -32,7 +32,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
 record AdminHandler(
@@ -42,13 +44,16 @@ record AdminHandler(
         OverrideEntries overrides,
         Denials denials,
         VatLog vatLog,
-        Consumer<Consumer<NodeReport>> reports) {
+        Consumer<Consumer<NodeReport>> reports,
+        Supplier<@Nullable FirstTokenNote> firstToken) {
     private static final int SAMPLED_REQUESTS = 10;
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
     void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {
         if (request instanceof AdminRequest.Copy || request instanceof AdminRequest.ResumeCopy) {
             answer(request, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
+        } else if (request instanceof AdminRequest.Found) {
+            unlessFirstTokenIsRevoked(reply, () -> router.handle(request, who, reply));
         } else {
             router.handle(request, who, reply);
         }
@@ -94,7 +99,7 @@ record AdminHandler(
             }
             case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
-            case AdminRequest.PermitFounding _ -> permitFounding(reply);
+            case AdminRequest.PermitFounding _ -> unlessFirstTokenIsRevoked(reply, () -> permitFounding(reply));
             case AdminRequest.Found _, AdminRequest.Amend _, AdminRequest.Change _ -> reply.accept(NOT_HERE);
         }
     }
@@ -183,6 +188,17 @@ record AdminHandler(
                 reply.accept(NOT_HERE);
             }
         });
+    }
+
+    /** A node that has its map leaves the answer to the usual checks, which say that the cluster is founded. */
+    private void unlessFirstTokenIsRevoked(Consumer<AdminReply> reply, Runnable founding) {
+        FirstTokenNote note = firstToken.get();
+        if (note != null && note.isRevoked() && self.charter().version() == 1) {
+            reply.accept(new AdminReply.Refused(note.objection() + " on " + self.name()
+                    + ". Put the nodes' data folders back, or start over with a new token from `vatline token first`"));
+        } else {
+            founding.run();
+        }
     }
 
     private void permitFounding(Consumer<AdminReply> reply) {

@@ -97,6 +97,8 @@ public final class Node implements Acceptor {
     /** Set by the {@link CycleCollector}. */
     volatile Optional<String> skippedSearch = Optional.empty();
 
+    private volatile @Nullable FirstTokenNote firstToken;
+
     private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
@@ -140,7 +142,8 @@ public final class Node implements Acceptor {
                 this::keeperCopies);
         var denials = new Denials(
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
-        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
+        adminHandler = new AdminHandler(
+                self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report, () -> firstToken);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -236,6 +239,19 @@ public final class Node implements Acceptor {
     /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
     public @Nullable Token token(String secret) {
         return self.token(Tokens.digest(secret));
+    }
+
+    /** Has it keep that note, and found no cluster against it. */
+    void keep(FirstTokenNote note) {
+        firstToken = note;
+        firstLoop.execute(this::noteFirstToken);
+    }
+
+    private void noteFirstToken() {
+        FirstTokenNote note = firstToken;
+        if (note != null) {
+            note.see(self.charter(), firstLoop);
+        }
     }
 
     /** While it has posts under way, a drain does not remove it. */
@@ -421,6 +437,7 @@ public final class Node implements Acceptor {
     private final class FromMap implements MapSync.Listener {
         @Override
         public void charterChanged() {
+            noteFirstToken();
             shards.tell(NodeLoop::charterChanged);
         }
 

@@ -29,6 +29,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -56,7 +57,11 @@ public final class NodeProcess implements AutoCloseable {
     private boolean isClosed;
 
     private NodeProcess(
-            NodeConfig config, NodeCertificates certificates, DataFolder folder, @Nullable LastResort resort) {
+            NodeConfig config,
+            NodeCertificates certificates,
+            DataFolder folder,
+            @Nullable LastResort resort,
+            Optional<FirstTokenNote> note) {
         this.folder = folder;
         this.certificates = certificates;
         Network network = new NettyNetwork(certificates.tls, injection(config), handshakes);
@@ -82,6 +87,7 @@ public final class NodeProcess implements AutoCloseable {
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
         node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, config, culprits), bugs);
+        note.ifPresent(node::keep);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         posts.serve(
                 node,
@@ -112,18 +118,18 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
     public static NodeProcess start(NodeConfig config) {
-        return start(config, null);
+        return start(config, null, Optional.empty());
     }
 
     /** @param resort for a node that has its process to itself */
-    static NodeProcess start(NodeConfig config, @Nullable LastResort resort) {
+    static NodeProcess start(NodeConfig config, @Nullable LastResort resort, Optional<FirstTokenNote> note) {
         HostSettings.requireStandard();
         JdkFiles.read();
         var certificates = new NodeCertificates(config);
         Charter founding = config.founding();
         DataFolder folder = openData(config);
         try {
-            NodeProcess process = new NodeProcess(config, certificates, folder, resort);
+            NodeProcess process = new NodeProcess(config, certificates, folder, resort, note);
             LOG.info(
                     "Node {} of cluster {} is listening on {}, with its data in {}",
                     config.name(),

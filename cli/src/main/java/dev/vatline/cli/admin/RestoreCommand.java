@@ -2,7 +2,9 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.Json;
 import dev.vatline.cli.cluster.LocalRestore;
+import dev.vatline.cluster.Folders;
 import dev.vatline.log.DataFolder;
+import dev.vatline.node.FirstTokenNote;
 import dev.vatline.node.NodeProcess;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.backup.RestoreRules;
@@ -81,6 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
         List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
         RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion);
         nodes.forEach(node -> rules.check(node.name(), node.founding(), node.origin()));
+        nodes.forEach(RestoreCommand::requireUnrevokedToken);
         List<Integer> kernels = nodes.stream()
                 .flatMap(node -> restore.kernelsOf(node.founding(), node.name()).stream())
                 .distinct()
@@ -134,7 +137,7 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println(
                 files.isEmpty()
                         ? "Its services post nothing until you add --release-posts. Start it with: vatline cluster up"
-                        : "Start the nodes once all are restored. Any later restore needs new lines from --new-token: these would bring this token back, even if it had been revoked.");
+                        : "Start the nodes once all are restored. Any later restore needs new lines from --new-token: on another machine, these would bring this token back, even if it had been revoked.");
     }
 
     private String fill(Restore restore, NodeConfig node) {
@@ -148,6 +151,13 @@ public final class RestoreCommand implements Callable<Integer> {
                     meter.toward("Restoring " + node.name(), bytes));
         }
         return node.name();
+    }
+
+    private static void requireUnrevokedToken(NodeConfig node) {
+        var note = new FirstTokenNote(Folders.state(), node.founding());
+        if (note.isRevoked()) {
+            throw new IllegalStateException(note.objection() + ". " + RestoreRules.FIRST_STEP);
+        }
     }
 
     private static void requireEmpty(NodeConfig node) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowsRegion whether the operator has agreed to give up a spread placement
  */
 public record RestoreRules(Manifest manifest, boolean allowsRegion) {
-    private static final String FIRST_STEP =
+    public static final String FIRST_STEP =
             "Run `vatline restore FOLDER --check --new-token FILE` once, and put both lines"
                     + " that it prints under [cluster] on every node";
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The first token's digest stays in the nodes' configuration when it is revoked. */
+/** The first token's digest stays in the nodes' configuration when it is revoked. These machines lose their notes of that too. */
 class RevokedFirstTokenTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
 
