@@ -73,18 +73,25 @@ public final class Bench implements Delivery {
 
     /** Makes an object, and returns its name. */
     public long create(String className, Object... arguments) {
+        return construct(className, messageOf(Order.CONSTRUCTOR, arguments));
+    }
+
+    public long construct(String className, Value construction) {
         long root = fresh(Names.Kind.OBJECT);
         states.put(root, SavedState.unborn(className, null, scope));
-        if (call(root, Order.CONSTRUCTOR, arguments).outcome() instanceof Outcome.Failure failure) {
+        if (deliver(root, construction).outcome() instanceof Outcome.Failure failure) {
             throw Outcomes.toFailure(failure);
         }
         return root;
     }
 
     public Turn call(long target, String method, Object... arguments) {
+        return deliver(target, messageOf(method, arguments));
+    }
+
+    private Value messageOf(String method, Object... arguments) {
         List<Object> all = Arrays.asList(arguments);
-        return deliver(
-                target, namesClasses ? Values.plainMessage(method, all, scope) : Values.message(method, all, scope));
+        return namesClasses ? Values.plainMessage(method, all, scope) : Values.message(method, all, scope);
     }
 
     public Turn callAs(Grant client, long host, String method, Object... arguments) {

@@ -86,6 +86,11 @@ public interface Scope {
         return false;
     }
 
+    /** Whether a constructor is told which classes wrote its arguments. Release 0.4.0 could then not choose among several. */
+    default boolean namesClassesInBlueprints() {
+        return false;
+    }
+
     /** Whether {@link #wroteInOrder} is to be called. */
     default boolean notesOrders() {
         return false;

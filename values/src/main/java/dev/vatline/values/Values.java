@@ -70,6 +70,9 @@ public final class Values {
     /** A message for a constructor, whose parameters its sender does not know. */
     public static Value construction(String name, List<?> arguments, Scope scope) {
         return ValueWriter.write(scope, out -> {
+            if (scope.namesClassesInBlueprints()) {
+                out.nameClasses();
+            }
             out.restore(scope.kept(), KeptComponents.Use.CALL);
             writeMessage(name, arguments, out);
         });

@@ -273,6 +273,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         return new TurnRunner(
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
+                        .atClusterVersion(topology.clusterVersion())
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
                         .doubting(installation.doubtful())
                         .skipping(jar.equals(program.current()) ? program.skipped() : (_, _) -> false)

@@ -6,6 +6,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.EarlierForm;
 import dev.vatline.values.KeptComponents;
@@ -59,6 +60,7 @@ public final class TurnScope implements Scope {
     private List<Step> steps = List.of();
     private String method = "";
     private boolean isOver;
+    private int clusterVersion;
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
@@ -115,6 +117,16 @@ public final class TurnScope implements Scope {
     @Override
     public boolean knowsValueOf(NameHandle promise) {
         return Names.isPromise(promise.name()) && delivery().settled(promise.name()) instanceof Outcome.Data;
+    }
+
+    public TurnScope atClusterVersion(int version) {
+        clusterVersion = version;
+        return this;
+    }
+
+    @Override
+    public boolean namesClassesInBlueprints() {
+        return clusterVersion >= Versions.SECOND;
     }
 
     /** Says, unless null, that the vat once ran from the nodes' class path. */

@@ -1,19 +1,29 @@
 package dev.vatline.runtime.program;
 
+import static dev.vatline.base.Versions.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.PlainRecord;
 import dev.vatline.values.RecordType;
+import dev.vatline.values.Shapes;
+import dev.vatline.values.ValueReader;
+import dev.vatline.values.Values;
+import dev.vatline.values.directory.Order;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +60,13 @@ class UntypedRecordsTest {
             record Money(long amount) {
               record Euros(long amount) {}
               @Migration(from = 1) static Money of(Euros old) { return new Money(old.amount() * 100); }
+            }""";
+
+    private static final String MAKER =
+            EUROS.replace("Object item;", "Object item; A(Object first) { item = first; }") + """
+            interface Makes extends Remote { void make(); }
+            class Maker extends Durable<Void> implements Makes {
+              public void make() { directory().create("holder", I.class, Blueprint.of(A.class, new Money(5))); }
             }""";
 
     record Money(long amount) {}
@@ -199,6 +216,61 @@ class UntypedRecordsTest {
         switchAt(100, CENTS);
 
         assertThatNoException().isThrownBy(() -> show(bench.ask(object, "kept")));
+    }
+
+    @Test
+    void oneThatAVatGaveToAConstructorIsMigrated() {
+        long holder = bench.construct("app.A", blueprintAt(SECOND));
+        switchAt(100, CENTS);
+
+        assertThat(show(bench.ask(holder, "kept"))).isEqualTo("[Money[amount=500]]");
+    }
+
+    /** Release 0.4.0 chooses among constructors by comparing all the bytes. */
+    @Test
+    void aBlueprintNamesNoClassesBeforeTheRaise() {
+        assertThat(blueprintAt(SECOND - 1))
+                .isEqualTo(Values.message(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a client's blueprint does not name its classes", withExceptions = AssertionError.class)
+    void oneThatAClientGaveToAConstructorIsMigrated() {
+        switchAt(50, MAKER);
+        long holder =
+                bench.construct("app.A", Values.construction(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
+        switchAt(100, CENTS);
+
+        assertThatNoException().isThrownBy(() -> show(bench.ask(holder, "kept")));
+    }
+
+    private Value blueprintAt(int version) {
+        Topology cluster = new Topology() {
+            @Override
+            public int shards() {
+                return 1;
+            }
+
+            @Override
+            public List<String> regions() {
+                return List.of("east");
+            }
+
+            @Override
+            public int clusterVersion() {
+                return version;
+            }
+        };
+        switchAt(50, MAKER);
+        Bench kernel =
+                new Bench("app", new VatRuntime(cluster, Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
+        kernel.ask(Names.host(0), "install", "app", Jar.digest(jar), null, List.of(), List.of(jar), null);
+        Act.Send create = Bench.acts(kernel.call(kernel.create("app.Maker"), "make"), Act.Send.class)
+                .getFirst();
+        return ValueReader.read(create.message(), kernel.scope(), in -> {
+            assertThat(in.nextName()).isEqualTo("create");
+            return ((Order) in.nextValue(Shapes.of(Order.class))).construction().unpack(kernel.scope());
+        });
     }
 
     @Test
