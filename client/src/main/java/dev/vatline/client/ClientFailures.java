@@ -20,8 +20,7 @@ final class ClientFailures {
 
     static final Outcome.Failure BEHIND_REPEAT = notRun(
             "KeyReused",
-            "it came after a retry of once that has been given up, and could have overtaken that key's first request,"
-                    + " which still waits for a promise");
+            "it has held up an answer for a minute, behind a retry of once whose first request still waits for a promise");
 
     static final Outcome.Failure REPEAT_HOLDS_ANSWER = unknown(
             "KeyReused",

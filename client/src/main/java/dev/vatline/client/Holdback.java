@@ -2,7 +2,6 @@ package dev.vatline.client;
 
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
-import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.KeyUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +43,9 @@ final class Holdback {
     /** Every use of a reference, which its release must follow. */
     private record Uses(long name) implements Topic {}
 
+    /** The decisions of a promise that the program made. A crash would break it for a call that had passed them. */
+    private record Decisions(long resolver) implements Topic {}
+
     /** The lookups of one name. Those of different names cannot tell their order. */
     private record Lookups(String name) implements Topic {}
 
@@ -83,6 +85,9 @@ final class Holdback {
         private final List<Held> promises;
         private final List<Topic> topics = new ArrayList<>();
         private final List<Waiting> followers = new ArrayList<>();
+
+        /** Those of them that E-order puts behind it. */
+        private final List<Waiting> laterSends = new ArrayList<>();
 
         /** How many promises and pieces of work it waits for. */
         private int missing;
@@ -219,10 +224,23 @@ final class Holdback {
         for (Waiting waiting : takeAll()) {
             switch (waiting.work) {
                 case Draft draft
+                when ClientFailures.BEHIND_REPEAT.equals(draft.refusal) -> passOnRefused(draft, waiting.arrival);
+                case Draft draft
                 when draft.keyUse == KeyUse.NONE || draft.refusal != null -> arrange(draft, waiting.arrival, List.of());
                 case Work.Release(Held released) when released.heldRelease != waiting -> {}
                 default -> arrange(waiting.work, waiting.arrival, unsettled(waiting.promises));
             }
+        }
+    }
+
+    /** Nothing would decide a promise again, so it is broken. */
+    private void passOnRefused(Draft draft, Arrival arrival) {
+        passOn(draft);
+        if (draft.steps.size() == 1 && draft.steps.getFirst() instanceof Draft.Resolve decision) {
+            Draft rejection = new Draft(new Caller())
+                    .add(new Draft.Resolve(decision.resolver(), ClientFailures.BEHIND_REPEAT.asUnknown(), List.of()));
+            intake.count(rejection);
+            arrange(rejection, arrival, List.of());
         }
     }
 
@@ -251,7 +269,7 @@ final class Holdback {
                 if (draft.isAnswer()) {
                     follow(waiting, All.ANSWERS);
                 }
-                if (!draft.isRepeat() && !draft.isAnswer()) {
+                if (!draft.isRepeat() && !draft.isAnswer() && !hasOnly(draft, Draft.AwaitRoom.class)) {
                     join(waiting, All.UNSAVED_SENDS);
                     // A decision that waits only for an answer's sake lets others pass, which those sends may need.
                     if (waiting.missing > 1 || draft.hasCall()) {
@@ -301,29 +319,35 @@ final class Holdback {
         if (maySendEarly && ring.removeIf(waiting -> !((Draft) waiting.work).isRepeat())) {
             askAboutKeys();
         }
+        ring.removeIf(waiting -> standsForFirst((Draft) waiting.work));
         List<Waiting> refused = waiters.stream().filter(ring::contains).toList();
         waiters.removeIf(ring::contains);
-        refused.forEach(waiting -> refuse(waiting, ClientFailures.WAITS_FOR_ITSELF));
+        refused.forEach(waiting -> ((Draft) waiting.work).refusal = ClientFailures.WAITS_FOR_ITSELF);
         countDown(refused);
     }
 
-    /** If its key's first request still waits, the calls behind it would overtake that, so they are refused too. */
-    private void refuse(Waiting request, Outcome.Failure why) {
-        Draft refused = (Draft) request.work;
-        refused.refusal = why;
-        var behind = new ArrayDeque<>(refused.awaitsFirst ? request.followers : List.of());
-        Set<Waiting> rooms = new HashSet<>();
+    /** Whether a repeat is all that keeps later calls behind its key's first request. It is never given up. */
+    private boolean standsForFirst(Draft repeat) {
+        return repeat.awaitsFirst
+                || (behindOwnAttempt.contains(repeat)
+                        && earlyKeys.mayHave(Objects.requireNonNull(repeat.once).key()));
+    }
+
+    private void refuseSendsBehind(Waiting repeat, Set<Waiting> seen) {
+        var behind = new ArrayDeque<>(repeat.laterSends);
         for (Waiting waiting = behind.poll(); waiting != null; waiting = behind.poll()) {
-            if (waiting.work instanceof Draft draft && draft.refusal == null && draft.hasCall()) {
-                draft.refusal = ClientFailures.BEHIND_REPEAT;
-                behind.addAll(waiting.followers);
-                mustRearrange = true;
-            } else if (waiting.work instanceof Draft draft
-                    && draft.steps.stream().anyMatch(Draft.AwaitRoom.class::isInstance)
-                    && rooms.add(waiting)) {
-                behind.addAll(waiting.followers);
+            if (seen.add(waiting) && waiting.work instanceof Draft draft) {
+                behind.addAll(waiting.laterSends);
+                if (!draft.isRepeat() && (draft.hasCall() || hasOnly(draft, Draft.Resolve.class))) {
+                    draft.refusal = ClientFailures.BEHIND_REPEAT;
+                    mustRearrange = true;
+                }
             }
         }
+    }
+
+    private static boolean hasOnly(Draft draft, Class<? extends Draft.Step> kind) {
+        return draft.steps.stream().allMatch(kind::isInstance);
     }
 
     /** Some work, and all that it waits behind. */
@@ -339,7 +363,7 @@ final class Holdback {
 
     /**
      * The client cannot tell a slow promise from one that only held work would decide. So after a minute first requests are sent
-     * early, and the repeats that hold up an answer are refused. Returns whether there may be work to pass on.
+     * early, and the repeats that hold up an answer are refused, or else the calls behind them. Returns whether there may be work to pass on.
      */
     boolean endLongWaits(long nowMillis) {
         if (!all.isEmpty() && all.getFirst().arrival.isLongAgo(nowMillis) && nowMillis >= nextWarningMillis) {
@@ -375,11 +399,15 @@ final class Holdback {
                 overdue.add(waiting);
             }
         }
+        Set<Waiting> seen = new HashSet<>();
         for (Waiting waiting : ahead(overdue)) {
-            if (waiting.work instanceof Draft draft
-                    && draft.isRepeat()
-                    && (draft.awaitsFirst || !unsettled(waiting.promises).isEmpty())) {
-                refuse(waiting, ClientFailures.REPEAT_HOLDS_ANSWER);
+            if (!(waiting.work instanceof Draft draft) || !draft.isRepeat() || draft.refusal != null) {
+                continue;
+            }
+            if (standsForFirst(draft)) {
+                refuseSendsBehind(waiting, seen);
+            } else if (!unsettled(waiting.promises).isEmpty()) {
+                draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
                 mustRearrange = true;
             }
         }
@@ -426,12 +454,17 @@ final class Holdback {
     private void mention(Waiting waiting, List<Held> references) {
         for (Held held : reach(references)) {
             follow(waiting, new Sends(held.name()));
+            follow(waiting, new Decisions(held.resolverName));
             use(waiting, held);
         }
     }
 
     private void place(Waiting waiting, Draft draft, Draft.Step step) {
         mention(waiting, step.mentions());
+        // A keyed block's decision may be skipped, and the block may be waiting for a call that uses the promise.
+        if (step instanceof Draft.Resolve resolve && draft.once == null) {
+            join(waiting, new Decisions(resolve.resolver().name()));
+        }
         switch (step) {
             case Draft.Call call -> {
                 if (draft.letsPass(call.target())) {
@@ -477,6 +510,7 @@ final class Holdback {
     private void sendOn(Waiting waiting, Held reference) {
         for (Held held : reach(List.of(reference))) {
             queue(waiting, new Sends(held.name()));
+            follow(waiting, new Decisions(held.resolverName));
             use(waiting, held);
         }
     }
@@ -499,6 +533,9 @@ final class Holdback {
     private void follow(Waiting waiting, Topic topic) {
         for (Waiting earlier : ends.getOrDefault(topic, Set.of())) {
             follow(waiting, earlier);
+            if (topic == All.LOOKUPS || !(topic instanceof All)) {
+                earlier.laterSends.add(waiting);
+            }
         }
     }
 

@@ -18,6 +18,7 @@ import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -217,7 +218,7 @@ class EarlyRequestsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theyFailWithTheRetryIfThatHoldsUpAnAnswer(boolean dies) {
+    void theyFailIfTheyHoldUpAnAnswer(boolean dies) {
         Desk desk = slowly("ann", Duration.ofMinutes(2));
         var _ = client.once("key", () -> desk.note(1));
         answerACall();
@@ -230,7 +231,7 @@ class EarlyRequestsTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(client.await(found.notes())).containsExactly(1L);
-        assertFails(retry::get, UNKNOWN, "KeyReused");
+        assertThat(retry.get()).isOne();
         assertFails(later::get, NOT_RUN, "KeyReused");
     }
 
@@ -251,7 +252,7 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void aCallBehindAWaitForRoomFailsWithTheRetry() {
+    void aCallBehindAWaitForRoomFailsToo() {
         Desk found = targetOfARetryWhoseFirstWaits();
         var room = client.room(found);
         Promise<Integer> later = found.note(2);
@@ -264,8 +265,7 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing is held once the retry has failed", withExceptions = AssertionError.class)
-    void aCallAfterARetryWasGivenUpDoesNotOvertakeTheFirst() {
+    void aCallAfterThoseHaveFailedDoesNotOvertakeTheFirst() {
         Desk found = targetOfARetryWhoseFirstWaits();
         found.tell(2);
         client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
@@ -276,7 +276,6 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "a decision goes on once the retry has failed", withExceptions = AssertionError.class)
     void norDoesACallOnAPromiseWhoseDecisionWasBehindIt() {
         Desk found = targetOfARetryWhoseFirstWaits();
         Deferred<Desk> own = client.newPromise();
@@ -286,6 +285,69 @@ class EarlyRequestsTest extends ClientTestBase {
         world.run(Duration.ofMinutes(2));
 
         assertThat(client.await(found.notes())).startsWith(1L);
+    }
+
+    @Test
+    void norDoesOneThatWasSentBeforeThatDecision() {
+        Desk found = targetOfARetryWhoseFirstWaits();
+        Deferred<Desk> own = client.newPromise();
+        Promise<Integer> noted = own.promise().as(Desk.class).note(2);
+        own.resolver().resolve(found);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(client.await(found.notes())).containsExactly(1L);
+        assertFails(noted::get, NOT_RUN, "KeyReused");
+    }
+
+    @Test
+    void aWaitForRoomBehindARetryHoldsUpNoAnswer() {
+        Desk found = targetOfARetryWhoseFirstWaits();
+        var room = client.room(found);
+
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), A_WHILE);
+        world.run(Duration.ofMinutes(1));
+        assertSucceeds(room);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestIsNotSentEarlierThanTheDecisionOfItsTarget(boolean isOfStage) {
+        Function<Boolean, Promise<Integer>> attempt = isHeld -> {
+            Desk payee = decided(isOfStage, isHeld);
+            return client.once("key", () -> payee.note(7));
+        };
+        var _ = attempt.apply(true);
+        var _ = client.export(Desk.Listener.class, Promise::of).hear(1);
+        world.run(A_WHILE);
+        client = process.restart();
+
+        assertSucceeds(attempt.apply(false));
+        assertThat(operator.await(ann.notes())).containsExactly(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallIsNotConfirmedBeforeTheDecisionOfItsArgumentIsSaved(boolean isOfStage) {
+        Desk holder = client.await(find("bob").another());
+        Promise<?> kept = holder.setNext(decided(isOfStage, true));
+        client.await(kept, Duration.ofMinutes(1));
+        client.await(find("bob").setNext(holder));
+        client = process.restart();
+
+        assertSucceeds(find("bob").next().next().note(7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "its key stands for a request that failed", withExceptions = AssertionError.class)
+    void aRetryRunsThoughTheCrashBrokeTheTargetOfTheFirst() {
+        Desk never = client.<Desk>newPromise().promise().as(Desk.class);
+        var _ = client.once("key", () -> never.note(1));
+        answerACall();
+        client = process.restart();
+
+        Desk payee = decided(false, false);
+        assertSucceeds(client.once("key", () -> payee.note(1)));
     }
 
     @Test
@@ -322,6 +384,23 @@ class EarlyRequestsTest extends ClientTestBase {
     private void assertSucceeds(Promise<?> retry) {
         assertThat(world.runUntil(retry::isSettled, Duration.ofMinutes(2))).isTrue();
         assertThat(retry.failure()).isEmpty();
+    }
+
+    /** A promise that the client has resolved to Ann. The decision can be held for half a minute, behind an unrelated retry. */
+    private Desk decided(boolean isOfStage, boolean isHeld) {
+        Desk found = client.await(find("ann"));
+        if (isHeld) {
+            Desk slow = slowly("ann", Duration.ofSeconds(30));
+            var _ = client.once("other", slow::notes);
+            answerACall();
+            var _ = client.once("other", found::notes);
+        }
+        if (isOfStage) {
+            return client.promise(CompletableFuture.completedFuture(found)).as(Desk.class);
+        }
+        Deferred<Desk> own = client.newPromise();
+        own.resolver().resolve(found);
+        return own.promise().as(Desk.class);
     }
 
     private Desk targetOfARetryWhoseFirstWaits() {
