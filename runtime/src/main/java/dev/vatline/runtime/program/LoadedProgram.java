@@ -56,6 +56,7 @@ public final class LoadedProgram implements MeteredCode {
     private volatile boolean hasBrokenCallSite;
 
     private LoadedProgram(Jar jar) {
+        Rehearsal.run();
         budget = jar.isTrusted() ? TurnBudget.DEPLOYED.blocking() : TurnBudget.DEPLOYED;
         isTrusted = jar.isTrusted();
         hasLibraries = !jar.libraries().isEmpty();
