@@ -42,3 +42,12 @@ The newer version added `fee` to `Quote`. After the rollback a step reads a resu
 2. The newer version made the result, and nothing else has the fee. The step must wait.
 
 The bytes are the same, and earlier releases' results say nothing of their writers. [Naming them](bugs/held-record-is-migrated-as-another.md) from now on would change the fingerprints of keyed requests.
+
+## An old record that is shown to the web
+
+A holder keeps a `Money` of 5 euros as an `Object`. Its own program's `Money` then gains a migration to cents, and it returns what it held.
+
+1. The result goes to JavaScript that expects cents, and must be 500.
+2. It goes back to the program that stored it, which still has the first `Money`. It must stay 5, since that class cannot read a later form.
+
+A vat does not know who will read a result, and both may read the same one. Only the gateway knows that it is the first, and it has no classes. Nor can it refuse old forms, since a first form looks like a record that never changed.

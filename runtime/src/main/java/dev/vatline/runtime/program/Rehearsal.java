@@ -23,6 +23,13 @@ final class Rehearsal {
             text.appendCodePoint(point);
         }
         var _ = Pattern.compile("\\p{L}|\\X", Pattern.CANON_EQ).matcher(text).replaceAll("");
-        var _ = List.of(0.1, 0.1f, BigDecimal.valueOf(1, 2), BigInteger.ONE.shiftLeft(Long.SIZE), Instant.EPOCH, new UUID(0, 0)).toString();
+        var _ = List.of(
+                        0.1,
+                        0.1f,
+                        BigDecimal.valueOf(1, 2),
+                        BigInteger.ONE.shiftLeft(Long.SIZE),
+                        Instant.EPOCH,
+                        new UUID(0, 0))
+                .toString();
     }
 }

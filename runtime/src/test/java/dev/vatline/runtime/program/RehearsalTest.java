@@ -44,7 +44,8 @@ class RehearsalTest {
         List<String> lines;
         try (BufferedReader output = fresh.inputReader()) {
             lines = output.lines()
-                    .filter(line -> !line.startsWith("[") || (line.contains("Initializing") && !line.contains("(no method)")))
+                    .filter(line ->
+                            !line.startsWith("[") || (line.contains("Initializing") && !line.contains("(no method)")))
                     .toList();
         }
 
@@ -60,7 +61,18 @@ class RehearsalTest {
             var _ = LoadedProgram.load(Files.readAllBytes(Path.of(arguments[0])));
             List<Matcher> matchers = new ArrayList<>();
             for (String expression : List.of(
-                    "\\p{L}", "(?iu)x", "(?U)\\w", "\\b.", "\\X", ".\\b{g}", "\\p{IsGreek}", "\\p{InGreek}", "\\p{IsEmoji}", "[\\w\\s]", "\\R", "(?i)(.)\\1")) {
+                    "\\p{L}",
+                    "(?iu)x",
+                    "(?U)\\w",
+                    "\\b.",
+                    "\\X",
+                    ".\\b{g}",
+                    "\\p{IsGreek}",
+                    "\\p{InGreek}",
+                    "\\p{IsEmoji}",
+                    "[\\w\\s]",
+                    "\\R",
+                    "(?i)(.)\\1")) {
                 for (int point = 0x301; point <= Character.MAX_CODE_POINT; point += 0x4000) {
                     String text = "e" + Character.toString(point);
                     matchers.add(Pattern.compile(expression).matcher(text));
