@@ -6,8 +6,10 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.KeyUse;
+import dev.vatline.wire.session.OpenSum;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,9 @@ final class Binder {
     private final RefusedRequests refusals;
     private final IgnoredFailures ignored;
     private final LastingIdentities<Long> identities = new LastingIdentities<>();
+
+    /** Takes work that must go before all that is still held back or submitted. */
+    private final Consumer<Work> next;
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
@@ -72,7 +78,9 @@ final class Binder {
             UnsavedRequests outbox,
             WorkQueue intake,
             RefusedRequests refusals,
-            IgnoredFailures ignored) {
+            IgnoredFailures ignored,
+            Consumer<Work> next) {
+        this.next = next;
         this.ignored = ignored;
         this.refusals = refusals;
         this.holdings = holdings;
@@ -120,23 +128,40 @@ final class Binder {
         return keysAsked.remove(answer.request());
     }
 
-    void finishKey(Draft request) {
+    void finishKey(Draft request, long whole) {
         unfinishedBytes -= request.sizeBytes();
         String key = Objects.requireNonNull(request.once).key();
-        var once = FromClient.Once.finishing(key, Fingerprinter.of(request, identities, version));
+        var once = FromClient.Once.finishing(
+                key, Fingerprinter.of(request, identities, version).withWhole(whole));
         outbox.add(List.of(), once, null, SMALL_ACT_BYTES + key.length(), _ -> {});
     }
 
-    private void finishKeyLaterIfEarly(Draft request) {
+    private void finishKeyLaterIfEarly(Draft request, @Nullable OpenSum sent) {
         List<Held> promises =
                 request.awaitable().stream().filter(Held::isUnsettled).toList();
         var settled = promises.stream().map(Held::whenSettled).toArray(CompletableFuture<?>[]::new);
         String key = Objects.requireNonNull(request.once).key();
         var _ = CompletableFuture.allOf(settled).thenRun(() -> earlyKeys.settled(key, promises));
-        if (settled.length > 0 && unfinishedBytes < MOST_UNFINISHED_BYTES) {
+        if (sent != null && unfinishedBytes < MOST_UNFINISHED_BYTES) {
             unfinishedBytes += request.sizeBytes();
-            var _ = CompletableFuture.allOf(settled).thenRun(() -> intake.submit(new Work.FinishKey(request)));
+            Map<Long, Held> byName = new HashMap<>();
+            promises.forEach(promise -> byName.put(promise.claim.kernelName, promise));
+            var _ = CompletableFuture.allOf(settled).thenRun(() -> {
+                // The session's own arithmetic, since it does not know what the objects count as here.
+                long[] wholes = sent.finish(name -> Objects.requireNonNull(
+                        Objects.requireNonNull(byName.get(name)).outcome()));
+                next.accept(new Work.FinishKey(request, wholes[0]));
+            });
         }
+    }
+
+    private FromClient.Once keyOf(Draft request, Draft.Once once) {
+        once.result().isKeyed = true;
+        Fingerprint fingerprint = Fingerprinter.of(request, identities, version);
+        if (request.keyUse == KeyUse.NONE) {
+            finishKeyLaterIfEarly(request, fingerprint.open());
+        }
+        return new FromClient.Once(once.key(), once.result().claim.kernelName, fingerprint);
     }
 
     /** A stage cannot decide again, so its promise gets the failure. */
@@ -265,43 +290,27 @@ final class Binder {
             return true;
         }
         Draft.Once once = draft.once;
-        if (once != null) {
-            once.result().isKeyed = true;
-        }
-        if (draft.keyUse == KeyUse.NONE) {
-            finishKeyLaterIfEarly(draft);
-        }
         Draft.Resolve largeAnswer = bytes > LARGE_ANSWER_BYTES ? answerOfStage(draft) : null;
-        outbox.add(
-                acts,
-                once == null
-                        ? null
-                        : new FromClient.Once(
-                                once.key(),
-                                once.result().claim.kernelName,
-                                Fingerprinter.of(draft, identities, version)),
-                draft.trace,
-                bytes,
-                new UnsavedRequests.Fate() {
-                    @Override
-                    public void refused(Outcome.Failure failure) {
-                        if (largeAnswer != null && failure.type().equals(ClientFailures.ANSWER_TOO_LARGE.type())) {
-                            LOG.warn("A stage's answer was refused: {}", failure.message());
-                        } else {
-                            refuse(draft, failure);
-                        }
-                    }
+        outbox.add(acts, once == null ? null : keyOf(draft, once), draft.trace, bytes, new UnsavedRequests.Fate() {
+            @Override
+            public void refused(Outcome.Failure failure) {
+                if (largeAnswer != null && failure.type().equals(ClientFailures.ANSWER_TOO_LARGE.type())) {
+                    LOG.warn("A stage's answer was refused: {}", failure.message());
+                } else {
+                    refuse(draft, failure);
+                }
+            }
 
-                    @Override
-                    public void dropped(Outcome.Failure failure) {
-                        draft.breakResults(failure);
-                    }
+            @Override
+            public void dropped(Outcome.Failure failure) {
+                draft.breakResults(failure);
+            }
 
-                    @Override
-                    public void finished() {
-                        intake.finished(bytes);
-                    }
-                });
+            @Override
+            public void finished() {
+                intake.finished(bytes);
+            }
+        });
         if (largeAnswer != null) {
             // The resolver is released before a refusal could be heard. This counts only if the answer is refused.
             var fallback = new Act.Resolve(largeAnswer.resolver().claim.kernelName, ClientFailures.ANSWER_TOO_LARGE);

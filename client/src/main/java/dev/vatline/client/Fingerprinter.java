@@ -181,6 +181,10 @@ final class Fingerprinter {
         return target == null ? held.name() : identities.of(target.object(), held.name());
     }
 
+    private static boolean isUnpublished(Held held) {
+        return held.export != null && held.export.lastingName == Names.NONE;
+    }
+
     private static boolean isGiven(Held held) {
         return held.export == null && held.lookup == null;
     }
@@ -201,7 +205,10 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, HOST);
         } else if (isAwaited && outcome == null) {
             openPlaces.merge(held, place, Long::sum);
-        } else if (held.export == null ? held.own != null && !isAwaited : held.export.lastingName == Names.NONE) {
+        } else if (isAwaited && outcome instanceof Outcome.Reference && isUnpublished(held.inside.getFirst())) {
+            // The session knows it only by its name.
+            sum += Fingerprint.term(place, Fingerprint.identity(outcome));
+        } else if (isUnpublished(held) || (held.own != null && !isAwaited)) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
             hasOwn = true;

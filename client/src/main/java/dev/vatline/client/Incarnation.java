@@ -85,7 +85,7 @@ final class Incarnation implements Line.Owner {
         deliveries = new Deliveries(scope, dependents, environment.threads().objects());
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         var ignored = new IgnoredFailures(environment, ticker::wake);
-        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored);
+        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals, ignored, unbound::add);
         holdback = new Holdback(scope.host, intake, binder.earlyKeys, unbound::add);
         inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews, ignored);
         route = new KernelChoice(options, environment.random());
@@ -425,7 +425,7 @@ final class Incarnation implements Line.Owner {
             case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
             case Work.AfterSends after -> after.task().run();
             case Work.AskKey(Draft request) -> binder.askAboutKey(request);
-            case Work.FinishKey(Draft request) -> binder.finishKey(request);
+            case Work.FinishKey(Draft request, long whole) -> binder.finishKey(request, whole);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;

@@ -21,8 +21,8 @@ sealed interface Work
     /** Asks the session about the key of a request that is held back. */
     record AskKey(Draft request) implements Work {}
 
-    /** Gives the session the fingerprint of a request that was sent before its promises had settled. */
-    record FinishKey(Draft request) implements Work {}
+    /** Gives the session the fingerprint of a request that was sent before its promises had settled, and what its open sum came to. */
+    record FinishKey(Draft request, long whole) implements Work {}
 
     /** Completes when everything before it is saved, and fails if one of its caller's requests was refused. */
     record Barrier(Caller caller, CompletableFuture<Void> saved) implements Work {}

@@ -67,6 +67,10 @@ public record Fingerprint(
 
     /** As a key keeps it. */
     public Fingerprint withoutWhole() {
+        return withWhole(0);
+    }
+
+    public Fingerprint withWhole(long whole) {
         return details == null
                 ? this
                 : with(new Details(
@@ -75,7 +79,7 @@ public record Fingerprint(
                         details.order,
                         details.formerHash,
                         details.written,
-                        0));
+                        whole));
     }
 
     public Fingerprint with(@Nullable Details details) {
