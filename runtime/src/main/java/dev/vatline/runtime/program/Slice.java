@@ -1,5 +1,7 @@
 package dev.vatline.runtime.program;
 
+import java.util.stream.Collectors;
+import java.lang.classfile.instruction.InvokeInstruction;
 import dev.vatline.runtime.bytecode.Constructors;
 import dev.vatline.runtime.bytecode.StackEffect;
 import dev.vatline.runtime.program.CodeReach.Method;
@@ -75,7 +77,23 @@ final class Slice {
                 deciding.addAll(statement);
             }
         }
-        return code.fingerprint(renumbered(deciding), valuesOf(deciding));
+        return code.fingerprint(renumbered(deciding), steering(deciding));
+    }
+
+    /** A method whose result is thrown away can steer a statement only through a field or a collection. */
+    private List<Method> steering(List<Instruction> statement) {
+        List<Instruction> used = new ArrayList<>();
+        List<Instruction> ignored = new ArrayList<>();
+        for (int i = 0; i < statement.size(); i++) {
+            boolean isIgnored = statement.get(i) instanceof InvokeInstruction call
+                    && !call.type().stringValue().contains("Ljava/util/")
+                    && !call.type().stringValue().contains("[")
+                    && i + 1 < statement.size()
+                    && Set.of(Opcode.POP, Opcode.POP2).contains(statement.get(i + 1).opcode());
+            (isIgnored ? ignored : used).add(statement.get(i));
+        }
+        Set<String> read = places(used, false).collect(Collectors.toSet());
+        return valuesOf(places(ignored, true).anyMatch(read::contains) ? statement : used);
     }
 
     /** With its variables numbered in the order of their use, so that other variables make no difference. */

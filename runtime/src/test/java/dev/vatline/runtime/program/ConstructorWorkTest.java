@@ -101,6 +101,19 @@ class ConstructorWorkTest {
     }
 
     @Test
+    void aMethodWhoseResultALoopIgnoresMayChangeUnlessItSteersTheLoop() {
+        String loop = "for (String each : List.of(\"fees\", \"suspense\")) open();";
+        String members = "int count; B open() { count += %s; return new B(); }"
+                + " static class B extends Durable<S> implements S { B() { later().net(); %s } public void net() {} }";
+        String before = members.formatted(2, "");
+
+        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted(1, "")))).isEmpty();
+        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted("2; new B()", "")))).hasSize(1);
+        String steered = "while (count < 2) open();";
+        assertThat(new Versions(source(steered, before)).upgrade(source(steered, members.formatted(1, "")))).hasSize(1);
+    }
+
+    @Test
     void aMigrationCanStartASecondTimerOrRepeatANewLoop() {
         String loop = "for (String each : List.of(\"EUR\", \"USD\")) net();";
         assertThat(new Versions(source(TIMER, "")).upgrade(source(TIMER + TIMER, MIGRATION.formatted(1, TIMER))))
