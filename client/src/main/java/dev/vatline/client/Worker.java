@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -112,8 +113,11 @@ public final class Worker {
     /** How many of the first of those go alone, since they were too large together. */
     private int suspects;
 
-    /** The attempts that have timed out, and still run. */
+    /** The attempts that have timed out, and whose methods still run. */
     private int overrunning;
+
+    /** For each call, how many have left only a promise. Those share a place, or one silent call's retries would take them all. */
+    private final Map<UUID, Integer> undecided = new HashMap<>();
 
     /** The calls of those that a lane may be waiting for, now or under a later policy. */
     private final List<Long> awaitedOverruns = new ArrayList<>();
@@ -208,7 +212,7 @@ public final class Worker {
     }
 
     private int room(int reported) {
-        int places = role.atOnce - (taken.size() - reported) - overrunning;
+        int places = role.atOnce - (taken.size() - reported) - overrunning - undecided.size();
         return isStopping ? 0 : Math.clamp(memory.room(), 0, Math.max(0, places));
     }
 
@@ -403,7 +407,7 @@ public final class Worker {
         long number = job.number();
         Loan arguments = new Loan();
         arguments.takeArguments(argumentsOf(job));
-        var timeout = new Timeout(number, policy);
+        var timeout = new Timeout(number, job.id(), policy);
         var isReported = new AtomicBoolean();
         Ending done = (outcome, references, isFinal) -> {
             if (isReported.compareAndSet(false, true)) {
@@ -426,10 +430,12 @@ public final class Worker {
     /** The time that one attempt has. */
     private final class Timeout {
         private final long number;
+        private final UUID call;
         private final Duration length;
         private Loop.Timer timer = () -> {};
 
-        Timeout(long number, ServicePolicy policy) {
+        Timeout(long number, UUID call, ServicePolicy policy) {
+            this.call = call;
             this.number = number;
             length = policy.timeout();
         }
@@ -460,7 +466,11 @@ public final class Worker {
             });
             after(over, patience::cancel);
             overrunning++;
-            after(CompletableFuture.allOf(returned, over), () -> overrunning--);
+            after(returned, () -> {
+                overrunning--;
+                undecided.merge(call, 1, Integer::sum);
+                after(over, () -> undecided.computeIfPresent(call, (_, count) -> count == 1 ? null : count - 1));
+            });
             // This goes ahead of the timeout's report, which is still queued on the loop.
             unsent.add(AttemptReport.of(Notice.OVERRUNS, number));
             awaitedOverruns.add(number);

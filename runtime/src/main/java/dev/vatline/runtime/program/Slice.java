@@ -1,7 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.util.stream.Collectors;
-import java.lang.classfile.instruction.InvokeInstruction;
 import dev.vatline.runtime.bytecode.Constructors;
 import dev.vatline.runtime.bytecode.StackEffect;
 import dev.vatline.runtime.program.CodeReach.Method;
@@ -10,6 +8,7 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The code that decides how often an instruction runs: its statement, and the earlier ones that may return, or set what it reads. */
@@ -89,7 +89,8 @@ final class Slice {
                     && !call.type().stringValue().contains("Ljava/util/")
                     && !call.type().stringValue().contains("[")
                     && i + 1 < statement.size()
-                    && Set.of(Opcode.POP, Opcode.POP2).contains(statement.get(i + 1).opcode());
+                    && Set.of(Opcode.POP, Opcode.POP2)
+                            .contains(statement.get(i + 1).opcode());
             (isIgnored ? ignored : used).add(statement.get(i));
         }
         Set<String> read = places(used, false).collect(Collectors.toSet());

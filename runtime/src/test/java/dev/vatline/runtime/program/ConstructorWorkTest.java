@@ -107,10 +107,13 @@ class ConstructorWorkTest {
                 + " static class B extends Durable<S> implements S { B() { later().net(); %s } public void net() {} }";
         String before = members.formatted(2, "");
 
-        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted(1, "")))).isEmpty();
-        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted("2; new B()", "")))).hasSize(1);
+        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted(1, ""))))
+                .isEmpty();
+        assertThat(new Versions(source(loop, before)).upgrade(source(loop, members.formatted("2; new B()", ""))))
+                .hasSize(1);
         String steered = "while (count < 2) open();";
-        assertThat(new Versions(source(steered, before)).upgrade(source(steered, members.formatted(1, "")))).hasSize(1);
+        assertThat(new Versions(source(steered, before)).upgrade(source(steered, members.formatted(1, ""))))
+                .hasSize(1);
     }
 
     @Test

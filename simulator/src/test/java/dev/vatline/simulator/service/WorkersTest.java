@@ -167,6 +167,21 @@ class WorkersTest {
     }
 
     @Test
+    void theStagesOfOneCallDoNotTakeEveryPlace() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(Duration.ofMillis(200)));
+        process.serve(
+                NAME,
+                Shelf.class,
+                document -> document.length == 0 ? process.promise(new CompletableFuture<>()) : Promise.of(1),
+                3);
+        var _ = lane(Shelf.class).put(new byte[0]);
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(world.runUntil(lane(Shelf.class).put(new byte[1])::succeeded, Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
+    @Test
     void soItDoesWhileOtherLanesHaveCalls() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         process.serve(
