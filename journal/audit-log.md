@@ -55,6 +55,7 @@ At first that was the only bound, since a limit on size lets a holder erase a de
 | **A share of 16 MiB for each holder and action** | Chosen. A flood of dismissals pushes out only that holder's older dismissals, and a note says how many and until when. |
 
 These too were compared on paper. A holder can still hide which vat they ended by ending 100,000 more, but not that they did so. The bound grows with the number of holders, whom only an administrator can add.
+Changes of programs and services are [refused instead](bugs/flood-hid-a-deployment.md), while the entry is recent.
 Entries of earlier releases are in no share, so they need no migration and go only by age.
 
 A share has no index. It remembers how far it has looked for its oldest entry, and each new entry looks at up to 256 more. So it can pass its size by one entry for each 256 of other kinds, until the search has caught up.

@@ -1,5 +1,7 @@
 package dev.vatline.runtime.host;
 
+import java.util.Set;
+import java.time.Duration;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -14,6 +16,23 @@ import org.jspecify.annotations.Nullable;
 record HostAuditLog(Table<AuditRetention.Key, AuditEntry> entries, Table<String, Share> shares)
         implements Steps.OfAuditLog, AuditRetention.Store {
     private static final int REASON_CHARACTERS = 400;
+
+    private static final Duration SURELY_KEPT = Duration.ofDays(30);
+
+    /** Applications and scripts do these by the thousand, so they are never refused. */
+    private static final Set<String> ROUTINE_ACTIONS = Set.of("end", "move");
+
+    /** Adds the entry of a change that this turn starts. It fails the turn if that would push out a recent entry. */
+    AuditRetention.Key addOrRefuse(AuditEntry entry, long id) {
+        AuditRetention.Key key = add(entry, id);
+        long droppedMillis = new AuditRetention(this).droppedUntilMillis(entry).orElse(Long.MIN_VALUE);
+        if (droppedMillis > entry.timeMillis() - SURELY_KEPT.toMillis() && !ROUTINE_ACTIONS.contains(entry.action())) {
+            throw new Refusals.NotAllowed(
+                    "this holder's entries of `%s` have filled their %d MiB of the audit log within %d days: use a token of another holder"
+                            .formatted(entry.action(), AuditRetention.SHARE_BYTES >> 20, SURELY_KEPT.toDays()));
+        }
+        return key;
+    }
 
     AuditRetention.Key add(AuditEntry entry, long id) {
         AuditRetention.Key key = new AuditRetention.Key(entry.timeMillis(), id);

@@ -402,7 +402,7 @@ record Reception(
             return result;
         }
         var entry = new AuditEntry(hosts.now().toEpochMilli(), holder(), action, subject, detail, AuditEntry.STARTED);
-        return step.save(hosts.after(result), auditLog.add(entry, hosts.uniqueId()), result);
+        return step.save(hosts.after(result), auditLog.addOrRefuse(entry, hosts.uniqueId()), result);
     }
 
     private Promise<List<Directory.Entry>> askShards(PageOfNames page) {

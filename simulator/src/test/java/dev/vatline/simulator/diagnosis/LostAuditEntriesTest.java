@@ -1,5 +1,7 @@
 package dev.vatline.simulator.diagnosis;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.vatline.simulator.programs.ShopJars;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
@@ -141,7 +143,6 @@ class LostAuditEntriesTest {
 
     /** A few large entries stand for about 100,000 small ones. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aHolderCannotPushADeedOutByRepeatingItsKind() {
         Client client = world.client("east");
         var reach = Optional.of(List.of("x".repeat((int) (AuditRetention.SHARE_BYTES / 8))));
@@ -150,6 +151,40 @@ class LostAuditEntriesTest {
         }
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0");
+    }
+
+    @Test
+    void aChangeThatTheLogHasNoRoomForIsNotMadeUntilAnotherHolderMakesIt() {
+        Client client = world.client("east");
+        var reach = Optional.of(List.of("x".repeat((int) AuditRetention.SHARE_BYTES / 8 - 170)));
+        for (int number = 0; number < 8; number++) {
+            world.runUntil(client.frontDesk().deploy("p" + number, new byte[1], Intent.DEPLOY, reach)::isSettled);
+        }
+
+        assertThatThrownBy(() -> deployShop(client)).hasMessageContainingAll("audit log", "another holder");
+        assertThat(client.await(client.frontDesk().programs())).isEmpty();
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0").doesNotContain("shop");
+
+        issue("ann");
+        deployShop(world.clientProcess("ann", "east", options -> options.withToken("ann")).client());
+        assertThat(client.await(client.frontDesk().programs())).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "scripts do these by the thousand, so none is refused", withExceptions = AssertionError.class)
+    void norARoutineDeed() {
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0)).client();
+        String reason = "x".repeat((int) (AuditRetention.SHARE_BYTES / 8));
+        for (int number = 0; number < 9; number++) {
+            world.kernel(0).audit("admin", "fail", "vat" + number, reason);
+            client.await(client.frontDesk().nowMillis());
+        }
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("vat0");
+    }
+
+    private static void deployShop(Client client) {
+        client.await(client.frontDesk().deploy("shop", ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
     }
 
     /** Returns the entries from before. */

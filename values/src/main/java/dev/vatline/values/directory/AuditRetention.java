@@ -1,5 +1,6 @@
 package dev.vatline.values.directory;
 
+import java.util.OptionalLong;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,12 @@ public record AuditRetention(Store store) {
 
         /** Null removes it. */
         void setShare(String name, @Nullable Share share);
+    }
+
+    /** The time of the latest entry that has been pushed out of this one's share, if any has. */
+    public OptionalLong droppedUntilMillis(AuditEntry entry) {
+        Share share = store.share(shareOf(entry));
+        return share == null || share.dropped == 0 ? OptionalLong.empty() : OptionalLong.of(share.note.timeMillis);
     }
 
     /** Adding under a key again only replaces its entry. */

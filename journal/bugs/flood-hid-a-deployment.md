@@ -1,0 +1,13 @@
+# Eight refused deployments pushed a real one out of the audit log
+
+**How it showed.** A deployer sent eight jars that were no jars, each with 2 MiB of `--reach`. Only a count remained of all its earlier deployments.
+
+Found by: a review of the project's known faults.
+
+**Cause.** A full share always gave up its oldest entry. Refusing had been [ruled out](../audit-log.md#trimming) for the whole log, since a script could then stop everyone for ten years.
+
+**Fix.** With shares, a refusal stops only one holder's one action. So the turn that starts a change of a program or a service fails if its entry pushes out one of the last 30 days. No row changes its form, and a leader of 0.4.0 still drops.
+
+Ends, moves and decisions on failures are not refused, since ordinary scripts can fill their shares. Nor are the map's changes, since a new holder is the way out of a refusal.
+
+**Tests.** `LostAuditEntriesTest.aHolderCannotPush*` and `aChangeThatTheLog*`. `norARoutineDeed` is expected to fail.
