@@ -22,7 +22,7 @@ from data that had been gathered for another.
 | Record a span when a result settles. | Every promise's row would carry a trace, and untraced calls would pay. Not built. |
 | Each span names up to 16 of its promises and steps, and the console asks their kernel. | Chosen. An untraced turn pays one test for null. |
 
-That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it still misses such a call.
+That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it reads only each kernel's first 256 calls. If there are more, its times say "at least".
 
 ## What is not looked for
 

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -50,7 +49,7 @@ final class Traces {
 
     private HttpReply list(AdminReply reply) {
         AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-        Set<TraceId> unfinished = unfinished(all, UnfinishedTraces::bySequels);
+        UnfinishedTraces.Skimmed unfinished = all.spans().isEmpty() ? new UnfinishedTraces.Skimmed(Set.of(), true) : UnfinishedTraces.skim(probe(), all.spans());
         return Answers.json(new Listing(
                 TraceSpan.byTrace(all.spans().stream())
                         .map(spans -> listed(spans, all, unfinished))
@@ -66,7 +65,7 @@ final class Traces {
         }
         return Answers.waiting(() -> {
             AdminReply.Spans before = read(id);
-            boolean isUnfinished = !unfinished(before, UnfinishedTraces::among).isEmpty();
+            boolean isUnfinished = !before.spans().isEmpty() && !UnfinishedTraces.among(probe(), before.spans()).isEmpty();
             // The spans are read again, since a wait that has ended meanwhile has added some.
             AdminReply.Spans after = read(id);
             boolean isWaiting = isUnfinished || !after.spans().equals(before.spans());
@@ -79,8 +78,8 @@ final class Traces {
                 AdminReply.Spans.class, ask(new AdminRequest.ReadTrace(id)).join());
     }
 
-    private Set<TraceId> unfinished(AdminReply.Spans reply, BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {
-        return reply.spans().isEmpty() ? Set.of() : search.apply(Answers.probe(node.administration()), reply.spans());
+    private Probe probe() {
+        return Answers.probe(node.administration());
     }
 
     CompletionStage<HttpReply> sample(Request request) {
@@ -108,7 +107,7 @@ final class Traces {
         });
     }
 
-    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all, Set<TraceId> unfinished) {
+    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all, UnfinishedTraces.Skimmed unfinished) {
         TraceSpan request = spans.getFirst();
         TraceSpan call = spans.stream()
                 .filter(span -> span.kind() != TraceSpan.Kind.REQUEST)
@@ -121,8 +120,8 @@ final class Traces {
                 call.method(),
                 request.startMicros() / 1_000,
                 endMicros - request.startMicros(),
-                unheard(all, request.startMicros()).isEmpty(),
-                unfinished.contains(request.trace()));
+                unfinished.isWhole() && unheard(all, request.startMicros()).isEmpty(),
+                unfinished.waiting().contains(request.trace()));
     }
 
     private Timeline timeline(AdminReply.Spans reply) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds rows across the cluster: who holds a name, and where the frame or the watcher for it has come to rest. */
 final class Locator {
     /** Those that are usually short come first.  */
-    private static final List<Range> FRAMES = Stream.of(
+    static final List<Range> FRAMES = Stream.of(
                     Space.PARKED,
                     Space.OPEN_CALLS,
                     Space.STALLED_CALLS,
@@ -161,7 +161,7 @@ final class Locator {
     }
 
     /** An outbox keeps a frame until it is acknowledged, which can be long after it has arrived. */
-    private boolean hasArrived(int sender, Fact fact) {
+    boolean hasArrived(int sender, Fact fact) {
         if (!(fact instanceof Fact.Resting frame) || frame.space() != Space.OUTBOXES) {
             return false;
         }

@@ -1,5 +1,6 @@
 package dev.vatline.node.diagnosis;
 
+import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
@@ -271,6 +272,26 @@ public final class Probe {
         }
         queue.run();
         return facts.isEmpty() && rowsRead >= lastRow ? Optional.empty() : Optional.of(facts);
+    }
+
+    /** One page from every kernel, side by side. Returns whether that was all that they have. */
+    boolean skim(Query query, BiConsumer<Integer, Fact> action) {
+        Set<Integer> unread = new HashSet<>(kernels());
+        QuestionQueue queue = queue(AT_ONCE);
+        for (int kernel : kernels()) {
+            if (health.lead(kernel) != null && !isSilent(kernel)) {
+                queue.add(() -> askLater(kernel, new AdminRequest.Examine(kernel, query)), reply -> {
+                    if (reply instanceof AdminReply.Examined examined) {
+                        examined.page().facts().forEach(fact -> action.accept(kernel, fact));
+                        if (examined.page().rest().isEmpty()) {
+                            unread.remove(kernel);
+                        }
+                    }
+                });
+            }
+        }
+        queue.run();
+        return unread.isEmpty();
     }
 
     /** The best of all kernels by a ranking sieve. Each kernel ranks its own rows, so few cross the network. */

@@ -18,14 +18,36 @@ import java.util.TreeMap;
 
 /** Finds the traces that still wait. Spans show only what has run, so their kernels are asked what became of the rest. */
 public final class UnfinishedTraces {
+    private static final int SKIMMED_CALLS = 256;
+
+    /** The traces that were seen to wait, and whether the others are known to be finished. */
+    public record Skimmed(Set<TraceId> waiting, boolean isWhole) {}
+
     private UnfinishedTraces() {}
+
+    /** Reads only the start of each kernel's queues, which is cheap enough for a list that is polled. */
+    public static Skimmed skim(Probe probe, List<TraceSpan> spans) {
+        Set<TraceId> unfinished = bySequels(probe, spans);
+        Map<Long, TraceId> byMark = new HashMap<>();
+        spans.forEach(span -> byMark.put(markOf(span.trace()), span.trace()));
+        Locator locator = new Locator(probe);
+        boolean isWhole = probe.skim(Query.of(Locator.FRAMES).atMost(SKIMMED_CALLS), (kernel, fact) -> {
+            if (fact instanceof Fact.Resting call) {
+                call.trace()
+                        .map(byMark::get)
+                        .filter(trace -> !unfinished.contains(trace) && !locator.hasArrived(kernel, call))
+                        .ifPresent(unfinished::add);
+            }
+        });
+        return new Skimmed(unfinished, isWhole);
+    }
 
     /** A call whose result nobody holds can rest anywhere, so this may search every kernel's queues for each trace. */
     public static Set<TraceId> among(Probe probe, List<TraceSpan> spans) {
         Set<TraceId> unfinished = bySequels(probe, spans);
         Locator locator = new Locator(probe);
         for (TraceId trace : spans.stream().map(TraceSpan::trace).distinct().toList()) {
-            long mark = trace.high() ^ trace.low();
+            long mark = markOf(trace);
             if (!unfinished.contains(trace)
                     && locator.frame(mark, call -> call.trace().equals(Optional.of(mark)), true) != null) {
                 unfinished.add(trace);
@@ -34,8 +56,8 @@ public final class UnfinishedTraces {
         return unfinished;
     }
 
-    /** Reads only the promises and steps that the spans name, which is cheap enough for a list that is polled. */
-    public static Set<TraceId> bySequels(Probe probe, List<TraceSpan> spans) {
+    /** Reads only the promises and steps that the spans name. */
+    private static Set<TraceId> bySequels(Probe probe, List<TraceSpan> spans) {
         Map<Long, Set<TraceId>> traces = new HashMap<>();
         Map<Integer, List<Range>> rows = new TreeMap<>();
         for (TraceSpan span : spans) {
@@ -52,6 +74,10 @@ public final class UnfinishedTraces {
         probe.forEach(
                 queries, Fact.class, (_, fact) -> unfinished.addAll(traces.getOrDefault(waiting(fact), Set.of())));
         return unfinished;
+    }
+
+    private static long markOf(TraceId trace) {
+        return trace.high() ^ trace.low();
     }
 
     private static List<Range> rowsOf(long vat, long name) {
