@@ -30,7 +30,7 @@ Neither was built.
 
 | What | What it would take |
 |---|---|
-| A dead link on which nothing waits | A connection between every two leaders' nodes: about 180,000 for 600 nodes, most of which never talk. |
+| A dead link on which nothing waits, among [over 12 nodes](bugs/status-misses-a-dead-link.md) | A connection between every two leaders' nodes: about 180,000 for 600 nodes, most of which never talk. |
 | The kernel where a backlog waits | Its sender hears only of deliveries, so the console would search every kernel's queues at each poll. Its column says "First hop". |
 
 ## A class that stayed broken

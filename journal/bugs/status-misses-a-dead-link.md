@@ -6,7 +6,9 @@
 
 **Fix.** Each leader reports the kernels that have acknowledged none of its waiting frames for five seconds. That is a problem if the receiver has a leader, and the line names both nodes.
 
-**Cost.** A node's report has one more list. A dead link that nothing is waiting for is still not seen.
+If nothing else is wrong, the command also has each pair of leaders' nodes time a round trip, and names those that fail twice. `--wait` does not, so that a slow link cannot stop a rolling restart.
+
+**Cost.** A node's report has one more list. The trial connects every pair, so it is left out if over 12 nodes lead kernels.
 
 **Test.** `StalledLinkTest`.
 

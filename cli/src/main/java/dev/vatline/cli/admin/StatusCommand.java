@@ -1,5 +1,7 @@
 package dev.vatline.cli.admin;
 
+import java.util.concurrent.CompletableFuture;
+import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.cli.Json;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
@@ -104,12 +106,16 @@ public final class StatusCommand implements Callable<Integer> {
     private Status digest(AdminReply.Reports reports) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
+        List<String> problems = health.problems();
+        if (problems.isEmpty() && waitSeconds == 0) {
+            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join).find().stream().toList();
+        }
         return new Status(
                 map.cluster(),
                 map.version(),
                 reports.clusterVersion(),
                 health.isServing(),
-                health.problems(),
+                problems,
                 Incidents.waitingWork(health, operator::probe),
                 health.notices(),
                 map.nodes().stream()

@@ -305,8 +305,12 @@ public final class AdminRouter {
             reply.accept(new AdminReply.Refused("there is no node " + node));
             return;
         }
-        AdminReply silence = new AdminReply.Unavailable(self.nameOf(node) + " does not answer");
+        AdminReply silence = silenceOf(self.nameOf(node));
         ask(request, List.of(node), answers -> reply.accept(answers.isEmpty() ? silence : answers.getFirst()));
+    }
+
+    static AdminReply silenceOf(String node) {
+        return new AdminReply.Unavailable(node + " does not answer");
     }
 
     /** Puts a request of this node's own to the leader of a group. */

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.node;
 
+import dev.vatline.node.admin.DeadLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
@@ -41,7 +42,6 @@ class StalledLinkTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itDoesSoBeforeAnyCallWaits() {
         world.network()
                 .partition(
@@ -49,6 +49,32 @@ class StalledLinkTest {
                         List.of(world.leaderOf(4).host()));
         world.run(Duration.ofMinutes(1));
 
-        assertThat(operator.health().problems()).isNotEmpty();
+        assertThat(deadLinksOf(world)).endsWith(": east-1 and west-1");
+        world.heal();
+        operator.awaitHealthy();
+        assertThat(deadLinksOf(world)).isEmpty();
+    }
+
+    @Test
+    void aLinkWithAWayRoundIsNotDead() {
+        assertThat(deadLinksAfterACut(World.plan().regions("east", "west").start())).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it would connect every pair of nodes", withExceptions = AssertionError.class)
+    void anIdleDeadLinkIsNamedAmongOverTwelveLeaders() {
+        World large = World.plan().tuning(Tuning.DEFAULT.withoutDiversions()).regions("east", "west").nodesPerRegion(7).start();
+
+        assertThat(deadLinksAfterACut(large)).contains("east-1 and west-1");
+    }
+
+    private static String deadLinksAfterACut(World cluster) {
+        cluster.network().partition(List.of(cluster.node("east-1").host()), List.of(cluster.node("west-1").host()));
+        cluster.run(Duration.ofMinutes(1));
+        return deadLinksOf(cluster);
+    }
+
+    private static String deadLinksOf(World cluster) {
+        return new DeadLinks(new Operator(cluster, "east").status(), cluster.operator("east"), cluster::await).find().orElse("");
     }
 }
