@@ -144,7 +144,7 @@ public final class Node implements Acceptor {
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
         adminHandler = new AdminHandler(
                 self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report, () -> firstToken);
-        clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
+        clocks = new ClockComparison(firstLoop, self, peers.channels(), time, hasPast(), this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
                 shards.all().stream().map(shard -> shard.clients).toList(),

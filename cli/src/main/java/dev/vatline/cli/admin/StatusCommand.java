@@ -1,11 +1,10 @@
 package dev.vatline.cli.admin;
 
-import java.util.concurrent.CompletableFuture;
-import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.cli.Json;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -108,7 +108,8 @@ public final class StatusCommand implements Callable<Integer> {
         Health health = new Health(reports);
         List<String> problems = health.problems();
         if (problems.isEmpty() && waitSeconds == 0) {
-            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join).find().stream().toList();
+            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join)
+                    .find().stream().toList();
         }
         return new Status(
                 map.cluster(),

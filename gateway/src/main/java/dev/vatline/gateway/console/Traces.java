@@ -49,7 +49,9 @@ final class Traces {
 
     private HttpReply list(AdminReply reply) {
         AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-        UnfinishedTraces.Skimmed unfinished = all.spans().isEmpty() ? new UnfinishedTraces.Skimmed(Set.of(), true) : UnfinishedTraces.skim(probe(), all.spans());
+        UnfinishedTraces.Skimmed unfinished = all.spans().isEmpty()
+                ? new UnfinishedTraces.Skimmed(Set.of(), true)
+                : UnfinishedTraces.skim(probe(), all.spans());
         return Answers.json(new Listing(
                 TraceSpan.byTrace(all.spans().stream())
                         .map(spans -> listed(spans, all, unfinished))
@@ -65,7 +67,8 @@ final class Traces {
         }
         return Answers.waiting(() -> {
             AdminReply.Spans before = read(id);
-            boolean isUnfinished = !before.spans().isEmpty() && !UnfinishedTraces.among(probe(), before.spans()).isEmpty();
+            boolean isUnfinished = !before.spans().isEmpty()
+                    && !UnfinishedTraces.among(probe(), before.spans()).isEmpty();
             // The spans are read again, since a wait that has ended meanwhile has added some.
             AdminReply.Spans after = read(id);
             boolean isWaiting = isUnfinished || !after.spans().equals(before.spans());

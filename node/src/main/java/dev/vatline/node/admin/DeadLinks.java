@@ -23,11 +23,13 @@ public record DeadLinks(
     public Optional<String> find() {
         // A first try may only have been slow to connect, or to find a way round.
         List<String> dead = silentOf(silentOf(links())).stream()
-                .map(link -> reports.map().nameOf(link.from) + " and " + reports.map().nameOf(link.to))
+                .map(link -> reports.map().nameOf(link.from) + " and "
+                        + reports.map().nameOf(link.to))
                 .toList();
         return dead.isEmpty()
                 ? Optional.empty()
-                : Optional.of("these nodes do not answer each other in time, so calls between them would wait: " + Health.someOf(dead));
+                : Optional.of("these nodes do not answer each other in time, so calls between them would wait: "
+                        + Health.someOf(dead));
     }
 
     private List<Link> links() {
@@ -51,7 +53,9 @@ public record DeadLinks(
         for (Link link : links) {
             queue.add(() -> client.ask(new AdminRequest.Sound(link.from, link.to), Duration.ZERO), reply -> {
                 // The node that passes the question on gives up just before the one that it asked.
-                if (Stream.of(link.from, link.to).anyMatch(node -> reply.equals(AdminRouter.silenceOf(reports.map().nameOf(node))))) {
+                if (Stream.of(link.from, link.to)
+                        .anyMatch(node ->
+                                reply.equals(AdminRouter.silenceOf(reports.map().nameOf(node))))) {
                     silent.add(link);
                 }
             });

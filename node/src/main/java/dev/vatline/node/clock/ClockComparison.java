@@ -63,6 +63,7 @@ public final class ClockComparison {
     private final Channels channels;
     private final ClusterTime time;
     private final Runnable whenKnown;
+    private final boolean isRestart;
     private final Confirmations confirmations;
     private final long startedMillis;
     private final Map<Integer, Long> unansweredSinceMillis = new TreeMap<>();
@@ -79,11 +80,13 @@ public final class ClockComparison {
     private boolean isStopped;
 
     /** It runs {@code whenKnown} when kernels that were waiting for the time may be able to start. */
-    public ClockComparison(Loop loop, Self self, Channels channels, ClusterTime time, Runnable whenKnown) {
+    public ClockComparison(
+            Loop loop, Self self, Channels channels, ClusterTime time, boolean isRestart, Runnable whenKnown) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
         this.time = time;
+        this.isRestart = isRestart;
         this.whenKnown = whenKnown;
         confirmations = new Confirmations(loop, this::peers, this::isSilent, this::askWitnesses);
         time.setReplicas(self.charter().layout().replicas());
@@ -257,6 +260,9 @@ public final class ClockComparison {
                 && open.askedMillis >= askRegionMillis) {
             askRegionMillis = open.askedMillis + PERIOD_MILLIS;
             widen(open, peers().witnesses());
+            askOtherRegions(open);
+        } else if (agreed == null && !time.isAgreed() && peers().speakUnopposed(open.answers.keySet())) {
+            askOtherRegions(open);
         }
         boolean isComplete = open.answers.size() == open.peers.size();
         Optional<ClockMajority> majority = verdict(open, isComplete);
@@ -272,6 +278,13 @@ public final class ClockComparison {
         if (majority.isPresent() || isComplete || bearsOut(wall, agreed)) {
             catchUpIf(majority.isEmpty(), open);
             time.setCompared(open.ownMillis);
+        }
+    }
+
+    /** A region's clocks may share one wrong source. So after an outage they decide alone only when the round is over. */
+    private void askOtherRegions(Round open) {
+        if (isRestart) {
+            widen(open, peers().outsiders());
         }
     }
 

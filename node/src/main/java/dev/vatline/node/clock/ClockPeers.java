@@ -102,6 +102,15 @@ final class ClockPeers {
         return region.size() < LEAST_PEERS ? jury : neighbours;
     }
 
+    /** Up to two jurors from outside its region, of different regions if there are several. */
+    Set<Integer> outsiders() {
+        List<Integer> far = jurorsByRegion.values().stream()
+                .flatMap(Set::stream)
+                .filter(juror -> !region.contains(juror))
+                .toList();
+        return far.isEmpty() ? Set.of() : new TreeSet<>(List.of(far.getFirst(), far.getLast()));
+    }
+
     /** Whether it asks its witnesses as soon as its usual peers have started too. In a large region few do, and tell the rest. */
     boolean isPioneer() {
         return isPioneer;

@@ -1,6 +1,5 @@
 package dev.vatline.node.diagnosis;
 
-import java.util.HashSet;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.vatline.runtime.host;
 
-import java.util.Set;
-import java.time.Duration;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -10,6 +8,8 @@ import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.AuditRetention.Line;
 import dev.vatline.values.directory.AuditRetention.Share;
 import dev.vatline.values.directory.ProgramInfo;
+import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */

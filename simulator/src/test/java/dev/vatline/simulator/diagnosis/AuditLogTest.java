@@ -61,13 +61,15 @@ class AuditLogTest {
 
     @Test
     void aHoldersEntriesOfOneActionAreBoundedInSize() {
-        Client client = world.clientProcess("first", "east", options -> options.onKernel(0)).client();
+        Client client = world.clientProcess("first", "east", options -> options.onKernel(0))
+                .client();
         client.await(client.frontDesk().forgetLostKeys());
         var reach = Optional.of(List.of("x".repeat((int) (AuditRetention.SHARE_BYTES / 8))));
         for (int number = 0; number < 9; number++) {
             if (number == 2) {
                 world.skip(Duration.ofDays(31));
-                client = world.clientProcess("later", "east", options -> options.onKernel(0)).client();
+                client = world.clientProcess("later", "east", options -> options.onKernel(0))
+                        .client();
             }
             var refused = client.frontDesk().deploy("p" + number, new byte[1], Intent.DEPLOY, reach);
             world.runUntil(refused::isSettled);

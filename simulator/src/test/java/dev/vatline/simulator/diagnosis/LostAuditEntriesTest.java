@@ -1,8 +1,7 @@
 package dev.vatline.simulator.diagnosis;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.vatline.simulator.programs.ShopJars;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
@@ -18,6 +17,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
+import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
@@ -163,17 +163,24 @@ class LostAuditEntriesTest {
 
         assertThatThrownBy(() -> deployShop(client)).hasMessageContainingAll("audit log", "another holder");
         assertThat(client.await(client.frontDesk().programs())).isEmpty();
-        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0").doesNotContain("shop");
+        assertThat(entriesOf(world))
+                .extracting(AuditLog.Line::subject)
+                .contains("p0")
+                .doesNotContain("shop");
 
         issue("ann");
-        deployShop(world.clientProcess("ann", "east", options -> options.withToken("ann")).client());
+        deployShop(world.clientProcess("ann", "east", options -> options.withToken("ann"))
+                .client());
         assertThat(client.await(client.frontDesk().programs())).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "scripts do these by the thousand, so none is refused", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "scripts do these by the thousand, so none is refused",
+            withExceptions = AssertionError.class)
     void norARoutineDeed() {
-        Client client = world.clientProcess("script", "east", options -> options.onKernel(0)).client();
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
         String reason = "x".repeat((int) (AuditRetention.SHARE_BYTES / 8));
         for (int number = 0; number < 9; number++) {
             world.kernel(0).audit("admin", "fail", "vat" + number, reason);

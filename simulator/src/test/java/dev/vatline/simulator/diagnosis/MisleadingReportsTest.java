@@ -35,7 +35,8 @@ class MisleadingReportsTest {
 
     @Test
     void soItIsInTheListOfTraces() {
-        checkAOneWayCallBehindAParkedTurn((probe, spans) -> UnfinishedTraces.skim(probe, spans).waiting());
+        checkAOneWayCallBehindAParkedTurn(
+                (probe, spans) -> UnfinishedTraces.skim(probe, spans).waiting());
     }
 
     @Test
@@ -46,13 +47,17 @@ class MisleadingReportsTest {
             return office.bob;
         });
         office.pause();
-        var spans = office.ask(new AdminRequest.ReadTrace(trace)).expect(AdminReply.Spans.class).spans();
-        assertThat(UnfinishedTraces.skim(office.probe(), spans)).isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), true));
+        var spans = office.ask(new AdminRequest.ReadTrace(trace))
+                .expect(AdminReply.Spans.class)
+                .spans();
+        assertThat(UnfinishedTraces.skim(office.probe(), spans))
+                .isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), true));
 
         var _ = office.bob.flood(office.ann.dam(), 500);
         office.pause();
 
-        assertThat(UnfinishedTraces.skim(office.probe(), spans)).isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), false));
+        assertThat(UnfinishedTraces.skim(office.probe(), spans))
+                .isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), false));
     }
 
     private void checkAOneWayCallBehindAParkedTurn(BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {

@@ -515,6 +515,38 @@ class ClocksTest {
         assertThat(client.await(desk.time())).isCloseTo(world.now(), within(1, ChronoUnit.SECONDS));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 1", "3, 3", "10, 1"})
+    void aWholeRegionThatRestartsByFastClocksFiresNoTimer(int nodes, int replicas) {
+        restartTheEastByFastClocks(nodes, replicas);
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(client.await(desk.notes())).isEmpty();
+        assertThat(client.await(desk.time())).isCloseTo(world.now(), within(1, ChronoUnit.SECONDS));
+    }
+
+    @Test
+    @ExpectedToFail(value = "It sees just what it would after a long outage", withExceptions = AssertionError.class)
+    void norDoesItIfItIsCutOff() {
+        restartTheEastByFastClocks(3, 3);
+        var _ = world.isolate("east");
+        world.run(Duration.ofSeconds(30));
+        world.heal();
+
+        assertThat(client.await(desk.notes())).isEmpty();
+    }
+
+    private void restartTheEastByFastClocks(int nodes, int replicas) {
+        start(World.plan().nodesPerRegion(nodes).replicas(replicas));
+        useDeskOn(nodes / 2 + 1);
+        desk.remind("an hour", Duration.ofHours(1));
+        world.settle();
+
+        world.nodesIn("east").forEach(SimulatedNode::crash);
+        world.nodesIn("east").forEach(node -> node.setClockError(TWO_DAYS));
+        world.nodesIn("east").forEach(SimulatedNode::restart);
+    }
+
     @Test
     void aWholeRegionThatSleptFindsThatOutFromAnotherRegionsCall() {
         world = World.plan().replicas(1).start();

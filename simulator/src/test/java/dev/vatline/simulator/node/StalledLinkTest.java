@@ -1,11 +1,11 @@
 package dev.vatline.simulator.node;
 
-import dev.vatline.node.admin.DeadLinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
@@ -57,24 +57,34 @@ class StalledLinkTest {
 
     @Test
     void aLinkWithAWayRoundIsNotDead() {
-        assertThat(deadLinksAfterACut(World.plan().regions("east", "west").start())).isEmpty();
+        assertThat(deadLinksAfterACut(World.plan().regions("east", "west").start()))
+                .isEmpty();
     }
 
     @Test
     @ExpectedToFail(value = "it would connect every pair of nodes", withExceptions = AssertionError.class)
     void anIdleDeadLinkIsNamedAmongOverTwelveLeaders() {
-        World large = World.plan().tuning(Tuning.DEFAULT.withoutDiversions()).regions("east", "west").nodesPerRegion(7).start();
+        World large = World.plan()
+                .tuning(Tuning.DEFAULT.withoutDiversions())
+                .regions("east", "west")
+                .nodesPerRegion(7)
+                .start();
 
         assertThat(deadLinksAfterACut(large)).contains("east-1 and west-1");
     }
 
     private static String deadLinksAfterACut(World cluster) {
-        cluster.network().partition(List.of(cluster.node("east-1").host()), List.of(cluster.node("west-1").host()));
+        cluster.network()
+                .partition(
+                        List.of(cluster.node("east-1").host()),
+                        List.of(cluster.node("west-1").host()));
         cluster.run(Duration.ofMinutes(1));
         return deadLinksOf(cluster);
     }
 
     private static String deadLinksOf(World cluster) {
-        return new DeadLinks(new Operator(cluster, "east").status(), cluster.operator("east"), cluster::await).find().orElse("");
+        return new DeadLinks(new Operator(cluster, "east").status(), cluster.operator("east"), cluster::await)
+                .find()
+                .orElse("");
     }
 }

@@ -1,8 +1,8 @@
 package dev.vatline.values.directory;
 
-import java.util.OptionalLong;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
