@@ -20,6 +20,7 @@ These were reasoned, and only the last was built.
 
 The charter keeps the rights of revoked tokens, as one grant for each holder. A restore brings sessions and keys back without their tokens, so it writes those rights into the keepers' first row.
 The map has no clock to tell when a holder's last session has expired, so it forgets none. Past 8 MiB of them it takes no new holder.
+No lapse of time would do either: nodes set the lifetimes, and a key lasts while its call waits. Keeping only an old holder's name would bar it for good, and a caller that then retried under a new holder would pay twice.
 
 Suspension is computed and not stored: a token is suspended while its holder has had a right that it lacks. Only an earlier release's data can be in that state, so the migration just adds an empty list.
 A token that can administer is never suspended, so an upgrade cannot lock the operator out.

@@ -260,9 +260,12 @@ public final class TokenCommand {
         List<String> nodes = map.members().stream().map(ClusterMap.Member::name).toList();
         return new IllegalStateException("the map does not answer, and "
                 + Denier.denyName(operator.client(), CompletableFuture::join, map, nodes, name, List.of(), ownDigest)
-                        .map(unaware -> "will revoke the token " + name
-                                + " when it does, unless only nodes of 0.4.0 have heard this, so check `vatline token list` then. Meanwhile every node refuses it"
-                                + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
+                        .map(unaware -> unaware.containsAll(nodes)
+                                ? "no node has confirmed the revocation of " + name
+                                        + ". None gives up its last token that can administer and never expires"
+                                : "will revoke the token " + name
+                                        + " when it does, unless only nodes of 0.4.0 have heard this, so check `vatline token list` then. Meanwhile every node refuses it"
+                                        + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
                         .orElse("no node that does has a token named " + name));
     }
 

@@ -122,9 +122,26 @@ public final class Self implements Topology {
         clock = nowMillis;
     }
 
+    /** Like the keepers, it never gives up the last token that can administer and never expires. */
     public boolean isDenied(String digest) {
-        return !denials.isEmpty()
-                && denials.stream().anyMatch(denial -> denial.digest().equals(digest) && listsToken(denial.byDigest()));
+        if (denials.isEmpty()) {
+            return false;
+        }
+        List<String> denied = denials.stream()
+                .filter(denial -> listsToken(denial.byDigest()))
+                .map(Denial::digest)
+                .toList();
+        int index = denied.indexOf(digest);
+        return index >= 0 && !isLastAdministrator(digest, denied.subList(0, index));
+    }
+
+    private boolean isLastAdministrator(String digest, List<String> deniedEarlier) {
+        return charter().tokens().stream()
+                .filter(Token::administersForEver)
+                .map(Token::digest)
+                .filter(each -> !deniedEarlier.contains(each))
+                .toList()
+                .equals(List.of(digest));
     }
 
     public void setDenials(Collection<Denial> all) {

@@ -50,12 +50,17 @@ public final class Denials {
         if (self.savedVersion() == self.charter().version()) {
             all.removeIf(old -> !self.listsToken(old.digest()));
         }
-        all.add(denial);
+        Set<Denial> asked = new LinkedHashSet<>(List.of(denial));
         request.name()
                 .ifPresent(name -> self.charter().tokens().stream()
                         .filter(token ->
                                 token.name().equals(name) && !token.digest().equals(denial.byDigest()))
-                        .forEach(token -> all.add(new Denial(token.digest(), denial.byDigest()))));
+                        .forEach(token -> asked.add(new Denial(token.digest(), denial.byDigest()))));
+        all.addAll(asked);
+        self.setDenials(all);
+        // The last administrator's is not kept, or it would take effect unannounced once there is another.
+        boolean isSpared = self.listsToken(denial.byDigest())
+                && all.removeIf(each -> asked.contains(each) && !self.isDenied(each.digest()));
         self.setDenials(all);
         changed.run();
         proposeLater();
@@ -64,7 +69,9 @@ public final class Denials {
                         .list(all, (each, out) -> out.text(each.digest()).text(each.byDigest()))
                         .finish(),
                 isSaved -> reply.accept(new AdminReply.Denied(
-                        isSaved && self.listsToken(denial.byDigest()) ? List.of(self.name()) : List.of())));
+                        isSaved && !isSpared && self.listsToken(denial.byDigest())
+                                ? List.of(self.name())
+                                : List.of())));
     }
 
     public AdminReply unrevoked() {
