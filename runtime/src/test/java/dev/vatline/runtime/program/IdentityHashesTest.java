@@ -5,6 +5,7 @@ import static dev.vatline.runtime.program.LibraryJars.KOTLIN;
 import static dev.vatline.runtime.program.LibraryJars.LANG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.runtime.Bench;
 import java.time.Period;
 import java.util.Arrays;
@@ -155,6 +156,57 @@ class IdentityHashesTest {
                 Sample sample = new Sample(true, 'b', -5L << 40, 0.1, 2.5f, "f", List.of(Map.of(1, Period.ofDays(2)), Set.of("s"), Optional.empty()));
                 Object[] nested = {new long[] {7}, new Object[] {sample, null}};
                 result = Arrays.deepToString(nested) + Arrays.deepHashCode(nested);""")).isEqualTo(Arrays.deepToString(nested) + Arrays.deepHashCode(nested));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Objects.hash(from, to)",
+                "31 * from.hashCode() + Objects.hashCode(to)",
+                "Arrays.hashCode(new Object[] {from, to})",
+                "System.identityHashCode(from) ^ List.of(to).hashCode()"
+            })
+    void keysThatAreMadeOfIdentitiesDoNotCollideInATable(String hash) {
+        String make = "new Pair(new Plain(), Ccy.EUR)";
+
+        assertThat(comparisonsAmongAThousand(hash)).isLessThan(1000);
+        assertThat(run(List.of(), pairWith(hash) + "result = %1$s.hashCode() == Set.of(%1$s).hashCode();".formatted(make)))
+                .isEqualTo(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A hash that is kept could be used for anything", withExceptions = AssertionError.class)
+    void norDoTheyIfTheyKeepTheirHashes() {
+        assertThat(comparisonsAmongAThousand("kept == 0 ? kept = Objects.hash(from, to) : kept")).isLessThan(1000);
+    }
+
+    @Test
+    void aTableFindsAKeyByAnEqualOneOfAnotherClass() {
+        assertThat(run(List.of(), """
+                interface Priced {}
+                class Fresh implements Priced { public boolean equals(Object o) { return o instanceof Priced; }
+                  public int hashCode() { return Objects.hash(Ccy.EUR); } }
+                class Kept implements Priced { int hash = Objects.hash(Ccy.EUR); public int hashCode() { return hash; }
+                  public boolean equals(Object o) { return o instanceof Priced; } }
+                class Base { public boolean equals(Object o) { return o instanceof Base; } public int hashCode() { return Objects.hash(Ccy.EUR); } }
+                class Heir extends Base { int hash = Objects.hash(Ccy.EUR); public int hashCode() { return hash; } }
+                result = new HashSet<>(List.of(new Fresh(), new Kept(), new Base(), new Heir())).size();""")).isEqualTo(2L);
+    }
+
+    private static long comparisonsAmongAThousand(String hash) {
+        return (Long) run(List.of(), pairWith(hash) + """
+                var all = new HashSet<Pair>();
+                for (int i = 0; i < 1000; i++) all.add(new Pair(new Plain(), new Plain()));
+                result = compared[0];""");
+    }
+
+    private static String pairWith(String hash) {
+        return """
+                long[] compared = {0};
+                class Pair { final Object from, to; int kept; Pair(Object a, Object b) { from = a; to = b; }
+                  public boolean equals(Object o) { compared[0]++; return o instanceof Pair p && from == p.from && to == p.to; }
+                  public int hashCode() { return %s; } }
+                """.formatted(hash);
     }
 
     /** Release 0.4.0 fitted each count in 64 MiB. */
