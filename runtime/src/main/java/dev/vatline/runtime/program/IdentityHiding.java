@@ -112,7 +112,9 @@ final class IdentityHiding implements CodeTransform {
         String hashing = HASHING.get(member);
         if (member.equals("java/util/Objects.toIdentityString")) {
             text("ofIdentity", out);
-        } else if (isHashOfAKey && "ofAll".equals(hashing) && isGeneral(call.typeSymbol().parameterType(0))) {
+        } else if (isHashOfAKey
+                && "ofAll".equals(hashing)
+                && isGeneral(call.typeSymbol().parameterType(0))) {
             out.aload(0).invokestatic(HASHES, "ofAllIfAsked", MethodTypeDesc.of(CD_int, OBJECTS, CD_Object));
         } else if (isOfEveryObject(call, "toString", CD_String)
                 && (!isOfSuper || reachesObject(call, Author.OF_TEXT))) {
@@ -122,7 +124,10 @@ final class IdentityHiding implements CodeTransform {
                 && (isOfSuper || !isHashOfAKey)
                 && !jar.mustHashAsTheJdk(model)) {
             out.invokestatic(HASHES, isOfSuper ? "ofIdentity" : "ofReceiver", MethodTypeDesc.of(CD_int, CD_Object));
-        } else if (hashing != null && isGeneral(call.typeSymbol().parameterType(0)) && (hashing.equals("ofNested") || !isHashOfAKey) && !jar.mustHashAsTheJdk(model)) {
+        } else if (hashing != null
+                && isGeneral(call.typeSymbol().parameterType(0))
+                && (hashing.equals("ofNested") || !isHashOfAKey)
+                && !jar.mustHashAsTheJdk(model)) {
             out.invokestatic(HASHES, hashing, call.typeSymbol());
         } else if (((isOfEveryObject(call, "hashCode", CD_int) && !isOfSuper)
                         || "of".equals(hashing)

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * {@link StableHashes} for the program. Keys whose parts have only identities would otherwise all collide.
  */
 final class KeyHashes {
-    private static final Pattern KEEPS_NOTHING = Pattern.compile("java/.*\\.(hash|hashCode|identityHashCode|valueOf|of|\\w+Bits)");
+    private static final Pattern KEEPS_NOTHING =
+            Pattern.compile("java/.*\\.(hash|hashCode|identityHashCode|valueOf|of|\\w+Bits)");
 
     private KeyHashes() {}
 
@@ -40,7 +41,9 @@ final class KeyHashes {
             case ArrayStoreInstruction store -> store.typeKind() == TypeKind.REFERENCE;
             case InvokeInstruction call ->
                 call.typeSymbol().parameterCount() == 0
-                        || KEEPS_NOTHING.matcher(call.owner().asInternalName() + "." + call.name()).matches();
+                        || KEEPS_NOTHING
+                                .matcher(call.owner().asInternalName() + "." + call.name())
+                                .matches();
             default -> !(element instanceof InvokeDynamicInstruction);
         };
     }

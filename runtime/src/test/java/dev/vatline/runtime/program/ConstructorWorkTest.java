@@ -8,6 +8,7 @@ import dev.vatline.wire.Act;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A constructor does not run for old objects, so an upgrade says when one starts something new. */
 class ConstructorWorkTest {
@@ -150,6 +151,31 @@ class ConstructorWorkTest {
     void anotherDelayOrCheckIsNoNewWork() {
         assertThat(new Versions(source(TIMER, ""))
                         .upgrade(source("if (peer != null) throw new Refusal(\"no\");" + TIMER.replace("1", "2"), "")))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "A result that is kept is taken to steer the loop", withExceptions = AssertionError.class)
+    void whatALoopMakesAndKeepsCanGainAField() {
+        String loop = "for (int n : List.of(1, 2)) all.put(n, open());";
+        String members = """
+                Table<Integer, I> all = table(); I open() { return new B(); }
+                static class B extends Durable<S> implements I, S { %s
+                  B() { later().net(); } public void net() {} public void run(String what) {} }""";
+
+        assertThat(new Versions(source(loop, members.formatted("")))
+                        .upgrade(source(loop, members.formatted("long fee = 5;"))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "All of a loop or a branch is taken to decide its work",
+            withExceptions = AssertionError.class)
+    void anotherStatementInTheWorksBranchCanChange() {
+        String branch = "if (peer != null) { net(); Math.abs(3); }";
+
+        assertThat(new Versions(source(branch, "")).upgrade(source(branch.replace("3", "4"), "")))
                 .isEmpty();
     }
 

@@ -5,7 +5,6 @@ import static dev.vatline.runtime.program.LibraryJars.KOTLIN;
 import static dev.vatline.runtime.program.LibraryJars.LANG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.vatline.runtime.Bench;
 import java.time.Period;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No identity hash reaches a program's results. Where the JDK's hash or text has none, a program gets just that. */
 class IdentityHashesTest {
@@ -170,14 +170,17 @@ class IdentityHashesTest {
         String make = "new Pair(new Plain(), Ccy.EUR)";
 
         assertThat(comparisonsAmongAThousand(hash)).isLessThan(1000);
-        assertThat(run(List.of(), pairWith(hash) + "result = %1$s.hashCode() == Set.of(%1$s).hashCode();".formatted(make)))
+        assertThat(run(
+                        List.of(),
+                        pairWith(hash) + "result = %1$s.hashCode() == Set.of(%1$s).hashCode();".formatted(make)))
                 .isEqualTo(true);
     }
 
     @Test
     @ExpectedToFail(value = "A hash that is kept could be used for anything", withExceptions = AssertionError.class)
     void norDoTheyIfTheyKeepTheirHashes() {
-        assertThat(comparisonsAmongAThousand("kept == 0 ? kept = Objects.hash(from, to) : kept")).isLessThan(1000);
+        assertThat(comparisonsAmongAThousand("kept == 0 ? kept = Objects.hash(from, to) : kept"))
+                .isLessThan(1000);
     }
 
     @Test
