@@ -15,6 +15,7 @@ Saved steps of its own then resolve them, 16 in each, so every text arrives whol
 | Stand-ins that are broken at once, with shortened texts | The consumer would acknowledge the entry, and the texts and details would be lost. |
 | Storing failures' texts apart, as values are | It changes the rows of every promise that fails, for one rare reader. |
 | No bound on promises | It was tried with 200,000. One read ended two nodes that had 512 MiB each. With 1,536 MiB on a crowded machine, its step took about 10 s and deposed leader after leader. |
+| Replacing all of an old entry's promises, if the heap allows | The simulator then read one with 74,000. But nothing would bound that step on a large heap, and one stopped feed is better than a kernel with no leader. |
 
 **Cost.** The reading step still has every promise's row in memory. So a read that would fill the heap fails, and says that it needs a larger one. The entry stays, and is read once its node has that.
 On real nodes with 512 MiB these were read: 15,000 failures of 3,900 characters, 25,000 of 2,400, and 50,000 values of 1,400 bytes. With 1,536 MiB, so were 30,000 failures of 3,900.
