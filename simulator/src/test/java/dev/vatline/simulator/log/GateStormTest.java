@@ -49,7 +49,7 @@ final class GateStormTest {
 
     @Test
     @ExpectedToFail(
-            value = "after an override, a voter still waits for one that is down",
+            value = "a snapshot sends a voter back to the gate: see SnapshotOfAnOlderTermTest",
             withExceptions = AssertionError.class)
     void itRecoversFromThisStormToo() {
         assertThat(new Symptom().apply(61_092_868)).isEmpty();
