@@ -187,11 +187,21 @@ class TurnSizeTest {
 
     @Test
     void soAreItsRecipientsPackets() {
+        takeRepliesWithin(5000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a packet is taken in one step", withExceptions = AssertionError.class)
+    void andInStepsAsShortAsTheTurns() {
+        takeRepliesWithin(2500);
+    }
+
+    private void takeRepliesWithin(int rows) {
         script.rig.raiseVersion();
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
         // A packet is taken whole, and its link's grant bounds it. The turn has 12,000 copies, each with several rows.
-        machine.crawlWithin(5000);
+        machine.crawlWithin(rows);
         try {
             share("promises", owner, 120);
         } finally {

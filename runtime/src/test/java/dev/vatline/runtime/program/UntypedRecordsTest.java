@@ -183,6 +183,16 @@ class UntypedRecordsTest {
     }
 
     @Test
+    void aNamesakeIsReadUntilAMigrationMakesItAmbiguous() {
+        bench.ask(object, "keep", new Money(5));
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=5]]");
+        switchAt(100, CENTS);
+
+        assertThatThrownBy(() -> show(bench.ask(object, "kept"))).hasMessageContaining("may be form 1 of Money");
+        assertThat(bench.ask(object, "kept")).isEqualTo(Map.of("amount", 5L));
+    }
+
+    @Test
     void oneThatFitsOnlyThePresentFormIsReadAsThat() {
         switchAt(100, CENTS.replace("Euros(long amount", "Euros(long euros").replace("old.amount", "old.euros"));
         bench.ask(object, "keep", new Quote(500));
@@ -216,6 +226,7 @@ class UntypedRecordsTest {
         switchAt(100, CENTS);
 
         assertThatNoException().isThrownBy(() -> show(bench.ask(object, "kept")));
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=500]]");
     }
 
     @Test

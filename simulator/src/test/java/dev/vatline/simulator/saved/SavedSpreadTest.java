@@ -68,6 +68,24 @@ class SavedSpreadTest {
         finish(cluster, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void aCallerThatComesAsTheNodesStartIsAnsweredAfterTheMigration(int kernel, @TempDir Path data) throws IOException {
+        SavedFolders.copy("format-3-spread", data);
+        SavedCluster cluster = SavedCluster.spread(data, READ, null);
+        try (Client early = cluster.client(options -> options.onKernel(kernel))) {
+            var answers = IntStream.range(0, KERNELS.size())
+                    .mapToObj(number -> early.lookup("depot-" + number, Courier.class).labels())
+                    .toList();
+            cluster.runUntil(() -> cluster.migrating(kernel, 1).isPresent());
+
+            for (var labels : answers) {
+                assertThat(early.await(labels)).containsExactly(List.of("fragile"), List.of("fragile"));
+            }
+        }
+        finish(cluster, 2);
+    }
+
     @Test
     void exportsTheSavedBackup() {
         assertExported(SavedFolders.HOME.resolve("format-3-backup"));
