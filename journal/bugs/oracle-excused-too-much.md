@@ -34,6 +34,16 @@ A third review narrowed three of those again.
 | Any group was overridden if the cuts had lasted three seconds, or its node had ever restarted | `SecondFailures` goes by the cuts between the group's own nodes. The replica must have restarted within five seconds of the lost one's silence, with no second to ask it. Or a survivor of that group was away for three seconds. A replica that is reopened after an injected error counts as restarted. |
 | Whole clusters' timed runs knew nothing of load, so about one long run in 200 failed by a few milliseconds | The cause was [the cadence of batches](../stretched-batches.md), and not a link's pace. `BusyKernel` allows 5 ms after 400 turns in about a second, and 2 ms after a batch of 16. |
 
+A fourth tried the excuses against mutants.
+
+| What was excused | Now | Mutant |
+|---|---|---|
+| After a restore, a call behind a dropped resolver could be `NOT_RUN` or `UNKNOWN` | `NOT_RUN` if the promise was seen broken before the backup, and `UNKNOWN` if its resolver was made, sent or received after the restore. Otherwise either. | A cluster that never doubts fails 13 of 150 seeds. |
+| Any call to an older object of a vat that had left a lost kernel could be missing | Once a call has arrived after the last repair, that sender's next must too, unless it may have been given another copy. Most such calls are still excused, since the programs pass references on all the time. | Only doctored histories |
+| A busy kernel always had the longest wait for its batch | The wait is in proportion to the last batch, and ends at the next seal. | Always waiting 2 ms fails 9 of 40 seeds. It failed none. |
+| The operator accepted every new folder whenever anything was unfinished | A run that is held up accepts only the targets of a leaderless kernel whose replicas are all moving. An operator's own change also gets it if new folders could be most of a group. | None |
+| Few runs met a wait after a pair's loss, since a founded group has both of the pair or neither, and every restart came early enough to be excused | Some runs restart a survivor after its groups have served for five seconds, with no excuse. `DoomedPairTest` first mixes the groups by a drain. | There, a silent voter that keeps its vote fails 39 of 72 seeds, a gate that awaits all wanted members 25 of 88, and a vote that is lost after one second 9 of 293. |
+
 No run mixes two releases. Some begin at the oldest cluster version, and raise it.
 
-**Test.** `OracleTest.aCut*` and `aReferenceArrivesBroken*`, `LossReachTest`, `SecondFailuresTest` and `PunctualityTest.aCallMayWaitOnly*`.
+**Test.** `OracleTest.aCut*` and `aReferenceArrivesBroken*`, `LossReachTest`, `DroppedResolversTest`, `DoomedPairTest`, `SecondFailuresTest` and `PunctualityTest.aCallMayWaitOnly*`.

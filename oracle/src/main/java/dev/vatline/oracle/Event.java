@@ -76,8 +76,12 @@ public sealed interface Event {
      */
     record MayBeCut(String cause) implements Event {}
 
-    /** The cluster was restored. A call behind a promise that fails with this cause may have run in the old one. */
-    record Restored(String cause) implements Event {}
+    /**
+     * The cluster was restored at this true time. A call behind a promise whose resolver is dropped later may have run in the old one.
+     *
+     * @param cause that of such a promise's failure
+     */
+    record Restored(long millis, String cause) implements Event {}
 
     /** Some connection of this vat was cut, at some time. */
     record Cut(String vat) implements Event {}

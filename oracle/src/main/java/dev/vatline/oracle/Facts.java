@@ -50,7 +50,7 @@ final class Facts {
     final Set<Ref> brokenPromises = new HashSet<>();
 
     boolean mayBePaced;
-    final List<String> causesInDoubt = new ArrayList<>();
+    final List<Event.Restored> restores = new ArrayList<>();
     private final List<String> cutCauses = new ArrayList<>();
     private final Set<String> cutVats = new HashSet<>();
     private final CutReach cuts;
@@ -82,7 +82,7 @@ final class Facts {
                     case Event.Decides(Ref resolver, Ref promise) -> promisesByResolver.put(resolver, promise);
                     case Event.Ended(String vat) -> endedVats.add(vat);
                     case Event.MayBePaced _ -> mayBePaced = true;
-                    case Event.Restored(String cause) -> causesInDoubt.add(cause);
+                    case Event.Restored restore -> restores.add(restore);
                     case Event.MayBeCut(String cause) -> cutCauses.add(cause);
                     case Event.MayBeBroken(Ref promise) -> brokenPromises.add(promise);
                     case Event.Escaped(String vat, long millis) -> escapes.put(vat, millis);

@@ -13,6 +13,7 @@ final class Results {
     private Results() {}
 
     static void check(Facts facts, Consumer<Violation> violations) {
+        DroppedResolvers drops = new DroppedResolvers(facts);
         for (Facts.At<Event.Told> at : facts.tellings) {
             Event.Told told = at.event();
             String vat = facts.stepOf(at).vat();
@@ -24,7 +25,7 @@ final class Results {
                     violations.accept(wrong(vat, told, cause));
                 }
                 Event.Sent call = facts.callsByResult.get(told.promise());
-                if (call != null && !truths(facts, at, call).contains(failure.certainty())) {
+                if (call != null && !truths(facts, drops, at, call).contains(failure.certainty())) {
                     violations.accept(Violation.of(
                             Rule.RIGHT_RESULT,
                             "{0} was told through {1} that {2} is {3}, not {4}",
@@ -32,7 +33,7 @@ final class Results {
                             told.promise(),
                             call.message(),
                             failure,
-                            truths(facts, at, call)));
+                            truths(facts, drops, at, call)));
                 }
             } else if (!facts.isRight(at)) {
                 violations.accept(wrong(vat, told, end == null ? "broken" : end));
@@ -51,7 +52,7 @@ final class Results {
     }
 
     /** What a failure of this call may say. */
-    private static Set<Certainty> truths(Facts facts, Facts.At<Event.Told> at, Event.Sent call) {
+    private static Set<Certainty> truths(Facts facts, DroppedResolvers drops, Facts.At<Event.Told> at, Event.Sent call) {
         Ref object = facts.follow(call.target()).object();
         boolean ended = facts.mayBeLost(at, at.event().promise()) || (object != null && facts.mayHaveEnded(object));
         if (facts.deliveries.containsKey(call.message())) {
@@ -62,10 +63,12 @@ final class Results {
                     ? EnumSet.allOf(Certainty.class)
                     : EnumSet.of(Certainty.THREW);
         }
-        boolean isInDoubt = object == null
-                && at.event().result() instanceof Result.Failure failure
-                && facts.causesInDoubt.contains(failure.cause());
-        return ended || isInDoubt ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
+        if (ended) {
+            return EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN);
+        }
+        return object == null && drops.explain(at.event().result())
+                ? drops.truthsBehind(call.target())
+                : EnumSet.of(Certainty.NOT_RUN);
     }
 
     /** The program's error that broke a promise, or the calls that it waited behind. Null if the system broke it. */

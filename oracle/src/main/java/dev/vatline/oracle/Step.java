@@ -12,4 +12,12 @@ public record Step(String vat, long timeMillis, List<Event> events) {
     public Step(String vat, long timeMillis, Event... events) {
         this(vat, timeMillis, List.of(events));
     }
+
+    /** Whether it is known to lie between two true times. That is never so for a client's step. */
+    boolean isBetween(long fromMillis, long untilMillis) {
+        return events.stream()
+                .anyMatch(event -> event instanceof Event.Timed(long trueMillis, long _)
+                        && trueMillis > fromMillis
+                        && trueMillis < untilMillis);
+    }
 }

@@ -33,11 +33,7 @@ final class Survivors {
         }
     }
 
-    /** A client's step has no true time, so it is within no span. */
     private static boolean isWithin(Event.Repaired span, Step step) {
-        return step.events().stream()
-                .anyMatch(event -> event instanceof Event.Timed(long trueMillis, long _)
-                        && trueMillis > span.fromMillis()
-                        && trueMillis < span.untilMillis());
+        return step.isBetween(span.fromMillis(), span.untilMillis());
     }
 }

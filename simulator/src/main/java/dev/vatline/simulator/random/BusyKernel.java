@@ -10,10 +10,12 @@ import java.util.function.LongSupplier;
 
 /** Tells a timed run when a kernel has so much to do or to send that its packets may wait. At any other time they may not. */
 final class BusyKernel {
-    /** After a batch of this many turns, the next may gather for {@link #BURST_MILLIS}. */
+    /** After a batch of this many turns, the next may gather in proportion to its turns and packets. */
     private static final int BURST_TURNS = 16;
 
-    private static final long BURST_MILLIS = 2;
+    private static final long MICROS_PER_TURN = 5;
+    private static final long MICROS_PER_PACKET = 100;
+    private static final long LONGEST_BURST_MILLIS = 2;
 
     /** With this many turns in about the last second, batches may be {@link #CADENCE_MILLIS} apart. */
     private static final int STEADY_TURNS = 400;
@@ -26,6 +28,7 @@ final class BusyKernel {
     private int batchTurns;
     private double recentTurns;
     private long sealedMillis;
+    private long allowedMillis;
 
     BusyKernel(int id, Bursts bursts, LongSupplier millis) {
         this.id = id;
@@ -51,13 +54,19 @@ final class BusyKernel {
                 bursts.sent(id, sent.peer(), nowMillis, PacketCosts.of(sent.packet()));
             }
         }
+        // Nothing waits for a batch that has been sealed.
+        bursts.gathered(id, sealedMillis, Math.min(allowedMillis, nowMillis - sealedMillis));
         recentTurns = recentTurns * StrictMath.exp((double) (sealedMillis - nowMillis) / 1000) + batchTurns;
-        if (recentTurns >= STEADY_TURNS) {
-            bursts.gathered(id, nowMillis, CADENCE_MILLIS);
-        } else if (batchTurns >= BURST_TURNS) {
-            bursts.gathered(id, nowMillis, BURST_MILLIS);
-        }
+        allowedMillis = longestWaitMillis(outputs.size());
         batchTurns = 0;
         sealedMillis = nowMillis;
+    }
+
+    private long longestWaitMillis(int packets) {
+        if (recentTurns >= STEADY_TURNS) {
+            return CADENCE_MILLIS;
+        }
+        long micros = batchTurns * MICROS_PER_TURN + packets * MICROS_PER_PACKET;
+        return batchTurns < BURST_TURNS ? 0 : Math.min(Math.ceilDiv(micros, 1000), LONGEST_BURST_MILLIS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import java.util.stream.Collectors;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
@@ -27,11 +28,14 @@ import java.util.stream.Stream;
 /** The nodes of one rank in the west and the south, which have two of the three replicas of some spread kernels. */
 final class DoomedPair implements Loss {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
+    private static final Duration ELECTING = Duration.ofSeconds(3);
+    private static final Duration RESTARTING = Duration.ofSeconds(30);
     private static final Duration GLANCE = Duration.ofMillis(100);
 
     private final World world;
     private final int rank;
     private final SplittableRandom dice;
+    private final boolean restartsLate;
     private final Map<Integer, SecondFailures> failures = new HashMap<>();
 
     /** By group, the nodes that had its replicas when the cuts began. */
@@ -41,10 +45,11 @@ final class DoomedPair implements Loss {
     private long observedNanos;
     private long lostNanos = Long.MAX_VALUE;
 
-    DoomedPair(World world, int rank, SplittableRandom dice) {
+    DoomedPair(World world, int rank, SplittableRandom dice, boolean restartsLate) {
         this.world = world;
         this.rank = rank;
         this.dice = dice;
+        this.restartsLate = restartsLate;
     }
 
     @Override
@@ -98,6 +103,44 @@ final class DoomedPair implements Loss {
         isolate();
         lostNanos = world.nowNanos();
         observe();
+        if (restartsLate) {
+            restartLate();
+        }
+    }
+
+    /** A group that has served for five seconds without the pair has no excuse left, and must outlive a restart. */
+    private void restartLate() {
+        world.run(ELECTING);
+        Set<Integer> recovered = servedBySurvivors();
+        world.run(SecondFailures.DROPPING);
+        recovered.retainAll(servedBySurvivors());
+        failures.keySet().removeAll(recovered);
+        List<SimulatedNode> bereaved = world.nodes().stream()
+                .filter(node -> !isDoomed(node.name()))
+                .filter(node -> recovered.stream()
+                        .map(group -> holders.getOrDefault(group, List.of()))
+                        .anyMatch(names -> names.contains(node.name()) && names.stream().anyMatch(this::isDoomed)))
+                .toList();
+        if (bereaved.isEmpty()) {
+            return;
+        }
+        reboot(bereaved.get(dice.nextInt(bereaved.size())));
+        world.run(ELECTING);
+        for (long endNanos = world.nowNanos() + RESTARTING.toNanos(); !servedBySurvivors().containsAll(recovered); ) {
+            if (world.nowNanos() > endNanos) {
+                throw world.failure("a restart long after the loss of a pair needs an operator");
+            }
+            world.run(GLANCE);
+        }
+    }
+
+    private Set<Integer> servedBySurvivors() {
+        return world.nodes().stream()
+                .filter(node -> !isDoomed(node.name()))
+                .flatMap(node -> node.replicas().stream())
+                .filter(ReplicaReport::isServing)
+                .map(ReplicaReport::group)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     @Override

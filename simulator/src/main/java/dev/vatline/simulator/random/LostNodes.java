@@ -61,7 +61,7 @@ final class LostNodes {
         lost = others.stream()
                 .limit(setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1)
                 .<Loss>map(region -> setting.losesPairs()
-                        ? new DoomedPair(world, region.equals("west") ? 1 : 2, dice)
+                        ? new DoomedPair(world, region.equals("west") ? 1 : 2, dice, setting.restartsAfterALoss())
                         : new DoomedRegion(world, region, dice, goesOn))
                 .toList();
     }
@@ -220,9 +220,7 @@ final class LostNodes {
             world.heal();
             for (int attempt = 0; !isEveryReplicaSound(); attempt++) {
                 if (attempt == MOST_ATTEMPTS / 2) {
-                    // A move to a replaced disk waits for this.
-                    AdminClient operator = world.operator(SURVIVOR);
-                    NewFolders.accept(world, operator, world.await(operator.ask(new AdminRequest.Status())));
+                    NewFolders.acceptForWholeMoves(world, world.operator(SURVIVOR));
                 }
                 pause(attempt, "some replicas never caught up");
             }

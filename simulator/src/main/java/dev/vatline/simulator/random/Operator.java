@@ -407,10 +407,8 @@ final class Operator {
         throw world.failure("the cluster never became healthy: " + problems);
     }
 
-    /** A kernel can wait for this: see WholeMoveTest. */
     private void acceptNewFolders() {
-        AdminClient admin = admin();
-        NewFolders.accept(world, admin, world.await(admin.ask(new AdminRequest.Status())));
+        NewFolders.acceptForWholeMoves(world, admin());
     }
 
     /** The new node is in the zone of the other, so that it can take its place. */

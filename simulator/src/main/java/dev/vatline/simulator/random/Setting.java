@@ -206,6 +206,11 @@ public record Setting(
         return chores.containsAll(Set.of(Chore.ABANDON, Chore.GATHER));
     }
 
+    /** Whether a survivor restarts well after a pair's loss. A bug or a stall meanwhile would be a second failure. */
+    boolean restartsAfterALoss() {
+        return seed % 3 == 2 && !hasBugs() && !hasSlowTurns();
+    }
+
     boolean retiresKernels() {
         return chores.contains(Chore.MOVE_VATS) && seed % 2 == 1;
     }

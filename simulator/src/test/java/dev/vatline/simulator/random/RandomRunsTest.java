@@ -1,5 +1,8 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.oracle.program.Temperament;
+import java.util.Set;
+import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -24,6 +27,22 @@ class RandomRunsTest {
         @Override
         public String apply(long seed) {
             return run(seed).symptom();
+        }
+    }
+
+    /** The same for a long timed run. */
+    public static final class TimedSymptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100)).symptom();
+        }
+    }
+
+    /** The same for a run with a restore, and no fault. */
+    public static final class RestoredSymptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(new Setting(seed, 1, 2, 1, 4, 0, Set.of(), Set.of(Chore.BACK_UP), Temperament.of(seed), false)).symptom();
         }
     }
 
@@ -94,6 +113,25 @@ class RandomRunsTest {
         assertThat(RandomRun.of(Setting.of(230, OptionalInt.empty()).withPace(50, 100))
                         .failure())
                 .isNull();
+    }
+
+    @Test
+    void oneThatAlwaysGathersForTheLongestTimeIsCaught() throws ReflectiveOperationException {
+        String gathering = "dev.vatline.kernel.flow.Gathering";
+        Ablation slow = new Ablation(gathering, "usualNanos", code -> code.aload(0)
+                .getfield(ClassDesc.of(gathering), "busyNanos", CD_long)
+                .lconst_0().lcmp().i2l().loadConstant(2_000_000L).lmul().lreturn());
+
+        assertThat(LongStream.rangeClosed(1, 60).mapToObj(slow.copyOf(TimedSymptom.class))
+                .anyMatch(it -> it.startsWith("PUNCTUALITY"))).isTrue();
+    }
+
+    @Test
+    void aRestoredClusterThatIsSureOfWhatNeverRanIsCaught() throws ReflectiveOperationException {
+        Ablation sure = new Ablation("dev.vatline.wire.Outcome$Failure", "afterARestore", code -> code.aload(0).areturn());
+
+        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(sure.copyOf(RestoredSymptom.class))
+                .anyMatch(it -> it.endsWith("not [UNKNOWN]"))).isTrue();
     }
 
     @Test
