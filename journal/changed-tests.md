@@ -742,3 +742,19 @@ These verdicts replace those above for the same tests. They too are by readers w
 | The wait for a quota, `RollingUpgradeIT`, `RevocationTest` on a full disk, `ClocksTest`, `Stage`, and most cases at version 4 | Stricter |
 | Timed runs allow for a link's pacing, and for a busy kernel's batching | **Looser.** They always grant the longest wait for a batch |
 | The random runs' operator accepts new folders when a run is held up | **Looser.** It came after seeds met the wait that `WholeMoveTest` now shows |
+
+## Tests that were tried against mutants
+
+These verdicts replace those above for the same tests. They are by the changes' author. [The mutants and their figures](bugs/oracle-excused-too-much.md) have their own page.
+
+| Test | Verdict |
+|---|---|
+| `sim --spread --abandon`, and `DoomedPairTest` | Stricter. The latter catches three new mutants of three, though one only in 3% of its seeds. Whole runs still meet these waits seldom |
+| The oracle after a restore | Exact where the history shows on which side of the backup a resolver was dropped |
+| The oracle's excuse for the older objects of a vat that left a lost kernel | **Unchanged**, after a failed attempt. No run mixes releases |
+| Timed runs' waits for a batch | In proportion to the last batch, and never past the next seal |
+| The random runs' operator and new folders | A run that is held up accepts only in `WholeMoveTest`'s case. An operator's own change also does if new folders could be most of a group |
+| `BusyClusterTest` and `FloodTest` in regions of one node | Both first forms run with their first bounds. The flood that pauses is expected to fail there |
+| `SavedSpreadTest.aCallerThatComes*` | New. Calls meet a migration, with a client's usual patience |
+| `TurnSizeTest.andInStepsAsShort*` | The first bound of 2,500 rows is back, and is expected to fail |
+| `UntypedRecordsTest` | A namesake cannot be migrated again, since its bytes are those of a stranger's class. It must be read until a migration, and kept after it. The expected failure for a result now demands the amount too |

@@ -39,10 +39,12 @@ A fourth tried the excuses against mutants.
 | What was excused | Now | Mutant |
 |---|---|---|
 | After a restore, a call behind a dropped resolver could be `NOT_RUN` or `UNKNOWN` | `NOT_RUN` if the promise was seen broken before the backup, and `UNKNOWN` if its resolver was made, sent or received after the restore. Otherwise either. | A cluster that never doubts fails 13 of 150 seeds. |
-| Any call to an older object of a vat that had left a lost kernel could be missing | Once a call has arrived after the last repair, that sender's next must too, unless it may have been given another copy. Most such calls are still excused, since the programs pass references on all the time. | Only doctored histories |
 | A busy kernel always had the longest wait for its batch | The wait is in proportion to the last batch, and ends at the next seal. | Always waiting 2 ms fails 9 of 40 seeds. It failed none. |
 | The operator accepted every new folder whenever anything was unfinished | A run that is held up accepts only the targets of a leaderless kernel whose replicas are all moving. An operator's own change also gets it if new folders could be most of a group. | None |
 | Few runs met a wait after a pair's loss, since a founded group has both of the pair or neither, and every restart came early enough to be excused | Some runs restart a survivor after its groups have served for five seconds, with no excuse. `DoomedPairTest` first mixes the groups by a drain. | There, a silent voter that keeps its vote fails 39 of 72 seeds, a gate that awaits all wanted members 25 of 88, and a vote that is lost after one second 9 of 293. |
+
+Calls to the older objects of a vat that had left a lost kernel may still be missing. One attempt demanded that once a call had arrived after the last repair, its sender's next must too, unless it may have been given another copy.
+The programs pass references on all the time, so that covered 6 of 1,921 excused calls to survivors, and was left out.
 
 No run mixes two releases. Some begin at the oldest cluster version, and raise it.
 

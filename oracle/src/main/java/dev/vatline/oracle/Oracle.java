@@ -27,7 +27,6 @@ public final class Oracle {
         Results.check(facts, violations::add);
         Finality.check(facts, violations::add);
         Survivors.check(facts, violations::add);
-        SoundReferences.check(facts, violations::add);
         Waits.check(facts, violations::add);
         ParkedObjects.check(facts, violations::add);
         checkBooks(facts, violations);

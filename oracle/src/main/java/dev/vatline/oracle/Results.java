@@ -52,7 +52,8 @@ final class Results {
     }
 
     /** What a failure of this call may say. */
-    private static Set<Certainty> truths(Facts facts, DroppedResolvers drops, Facts.At<Event.Told> at, Event.Sent call) {
+    private static Set<Certainty> truths(
+            Facts facts, DroppedResolvers drops, Facts.At<Event.Told> at, Event.Sent call) {
         Ref object = facts.follow(call.target()).object();
         boolean ended = facts.mayBeLost(at, at.event().promise()) || (object != null && facts.mayHaveEnded(object));
         if (facts.deliveries.containsKey(call.message())) {

@@ -52,7 +52,8 @@ class DroppedResolversTest {
     }
 
     private static Step made(long millis) {
-        return new Step("ann", millis, new Event.Created(P), new Event.Decides(RESOLVER, P), new Event.Timed(millis, 0));
+        return new Step(
+                "ann", millis, new Event.Created(P), new Event.Decides(RESOLVER, P), new Event.Timed(millis, 0));
     }
 
     private static Step at(long millis, Event event) {

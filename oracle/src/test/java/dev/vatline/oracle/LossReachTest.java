@@ -215,20 +215,6 @@ class LossReachTest {
                 .containsExactly(Rule.RIGHT_RESULT);
     }
 
-    @Test
-    void andOnceOneHasTheNextMustArriveToo() {
-        Step first = at("bob", 160, sent("m1", ACCOUNT));
-        Step arrival = at("bank", 170, got("m1", ACCOUNT));
-        Step next = at("bob", 200, sent("m2", ACCOUNT));
-        Step gift = at("carol", 180, sent("gift", BOB, ACCOUNT));
-        Step receipt = at("bob", 190, got("gift", BOB, ACCOUNT));
-
-        assertThat(afterAnEscape(Long.MAX_VALUE, first, arrival, next)).containsExactly(Rule.EXACTLY_ONCE);
-        assertThat(afterAnEscape(400, first, arrival, next)).isEmpty();
-        assertThat(afterAnEscape(Long.MAX_VALUE, at("bob", 140, sent("m1", ACCOUNT)), arrival, next)).isEmpty();
-        assertThat(afterAnEscape(Long.MAX_VALUE, first, arrival, gift, receipt, next)).isEmpty();
-    }
-
     /** The bank left the lost kernel at 50 ms, and the repairs ended at 150 ms. */
     private static List<Rule> afterAnEscape(long nextLossMillis, Step... steps) {
         Stream<Step> setting = Stream.of(

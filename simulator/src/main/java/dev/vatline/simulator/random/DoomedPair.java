@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import java.util.stream.Collectors;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
@@ -23,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The nodes of one rank in the west and the south, which have two of the three replicas of some spread kernels. */
@@ -119,14 +119,16 @@ final class DoomedPair implements Loss {
                 .filter(node -> !isDoomed(node.name()))
                 .filter(node -> recovered.stream()
                         .map(group -> holders.getOrDefault(group, List.of()))
-                        .anyMatch(names -> names.contains(node.name()) && names.stream().anyMatch(this::isDoomed)))
+                        .anyMatch(names ->
+                                names.contains(node.name()) && names.stream().anyMatch(this::isDoomed)))
                 .toList();
         if (bereaved.isEmpty()) {
             return;
         }
         reboot(bereaved.get(dice.nextInt(bereaved.size())));
         world.run(ELECTING);
-        for (long endNanos = world.nowNanos() + RESTARTING.toNanos(); !servedBySurvivors().containsAll(recovered); ) {
+        for (long endNanos = world.nowNanos() + RESTARTING.toNanos();
+                !servedBySurvivors().containsAll(recovered); ) {
             if (world.nowNanos() > endNanos) {
                 throw world.failure("a restart long after the loss of a pair needs an operator");
             }

@@ -1,12 +1,12 @@
 package dev.vatline.simulator.random;
 
-import java.util.List;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.World;
+import java.util.List;
 
 /** A run's operator accepts a replaced disk only for a wait that the manual names. Any other wait for one fails the run. */
 final class NewFolders {

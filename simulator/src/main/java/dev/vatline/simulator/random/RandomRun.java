@@ -265,7 +265,9 @@ public final class RandomRun {
                         var restore = new Step(
                                 "operator",
                                 0,
-                                new Event.Restored(world.now().toEpochMilli(), Errors.resolverDropped().message()));
+                                new Event.Restored(
+                                        world.now().toEpochMilli(),
+                                        Errors.resolverDropped().message()));
                         List<Violation> violations = recorder.aside(() -> judge(start(plan), List.of(), restore));
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;

@@ -58,7 +58,9 @@ class SnapshotOfAnOlderTermTest {
                 group.isolate(usurper.id);
             }
         };
-        group.await("the first leader's return", () -> usurper != null && leader.leadership != null && leader.replica.term() > usurper.replica.term());
+        group.await(
+                "the first leader's return",
+                () -> usurper != null && leader.leadership != null && leader.replica.term() > usurper.replica.term());
         group.run(1500);
         followers.stream().filter(machine -> machine != usurper).forEach(Machine::losePower);
         group.blocked.clear();

@@ -1,13 +1,11 @@
 package dev.vatline.simulator.random;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.vatline.node.charter.Amendment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.oracle.Ablation;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.SimulationFailure;
@@ -20,6 +18,8 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The loss of a pair alone, which is far quicker than a whole run. */
 class DoomedPairTest {
@@ -29,11 +29,13 @@ class DoomedPairTest {
     public static final class Symptom implements LongFunction<String> {
         @Override
         public String apply(long seed) {
-            World world = World.plan().seed(seed).nodesPerRegion(3).spreadReplicas().start();
+            World world =
+                    World.plan().seed(seed).nodesPerRegion(3).spreadReplicas().start();
             // As founded, a group has both of the pair or neither.
             var drain = new Amendment.Drain("south-" + (1 + seed % 2));
             world.await(world.operator("east").ask(new AdminRequest.Amend(drain)));
-            world.runUntil(() -> world.map().nodes().stream().anyMatch(node -> node.standing() == ClusterMap.Standing.REMOVED));
+            world.runUntil(() ->
+                    world.map().nodes().stream().anyMatch(node -> node.standing() == ClusterMap.Standing.REMOVED));
             var pair = new DoomedPair(world, 1, new SplittableRandom(seed), true);
             try {
                 pair.strike();
@@ -41,7 +43,8 @@ class DoomedPairTest {
                 return failure.getMessage();
             }
             world.run(Duration.ofSeconds(10));
-            var reports = (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()));
+            var reports =
+                    (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()));
             Health health = new Health(reports);
             Set<Integer> excused = new HashSet<>(pair.groupsThatMustWait(reports));
             excused.addAll(pair.abandonment(health).kernels());
@@ -61,7 +64,8 @@ class DoomedPairTest {
     @ParameterizedTest
     @CsvSource({"Steering, isAbsent", "rejoin.RejoinCheck, areMembersCurrent"})
     void aLongerWaitWouldBeFound(String type, String rule) throws ReflectiveOperationException {
-        Ablation never = new Ablation("dev.vatline.log." + type, rule, code -> code.iconst_0().ireturn());
+        Ablation never = new Ablation(
+                "dev.vatline.log." + type, rule, code -> code.iconst_0().ireturn());
 
         assertThat(LongStream.rangeClosed(1, 2 * SEEDS)
                         .mapToObj(never.copyOf(Symptom.class))

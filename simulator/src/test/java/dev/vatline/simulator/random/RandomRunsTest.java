@@ -1,7 +1,5 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.oracle.program.Temperament;
-import java.util.Set;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -9,9 +7,11 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.oracle.Ablation;
+import dev.vatline.oracle.program.Temperament;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,8 @@ class RandomRunsTest {
     public static final class TimedSymptom implements LongFunction<String> {
         @Override
         public String apply(long seed) {
-            return RandomRun.of(Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100)).symptom();
+            return RandomRun.of(Setting.of(10 * seed, OptionalInt.empty()).withPace(50, 100))
+                    .symptom();
         }
     }
 
@@ -42,7 +43,9 @@ class RandomRunsTest {
     public static final class RestoredSymptom implements LongFunction<String> {
         @Override
         public String apply(long seed) {
-            return RandomRun.of(new Setting(seed, 1, 2, 1, 4, 0, Set.of(), Set.of(Chore.BACK_UP), Temperament.of(seed), false)).symptom();
+            return RandomRun.of(new Setting(
+                            seed, 1, 2, 1, 4, 0, Set.of(), Set.of(Chore.BACK_UP), Temperament.of(seed), false))
+                    .symptom();
         }
     }
 
@@ -118,20 +121,35 @@ class RandomRunsTest {
     @Test
     void oneThatAlwaysGathersForTheLongestTimeIsCaught() throws ReflectiveOperationException {
         String gathering = "dev.vatline.kernel.flow.Gathering";
-        Ablation slow = new Ablation(gathering, "usualNanos", code -> code.aload(0)
-                .getfield(ClassDesc.of(gathering), "busyNanos", CD_long)
-                .lconst_0().lcmp().i2l().loadConstant(2_000_000L).lmul().lreturn());
+        Ablation slow = new Ablation(
+                gathering,
+                "usualNanos",
+                code -> code.aload(0)
+                        .getfield(ClassDesc.of(gathering), "busyNanos", CD_long)
+                        .lconst_0()
+                        .lcmp()
+                        .i2l()
+                        .loadConstant(2_000_000L)
+                        .lmul()
+                        .lreturn());
 
-        assertThat(LongStream.rangeClosed(1, 60).mapToObj(slow.copyOf(TimedSymptom.class))
-                .anyMatch(it -> it.startsWith("PUNCTUALITY"))).isTrue();
+        assertThat(LongStream.rangeClosed(1, 60)
+                        .mapToObj(slow.copyOf(TimedSymptom.class))
+                        .anyMatch(it -> it.startsWith("PUNCTUALITY")))
+                .isTrue();
     }
 
     @Test
     void aRestoredClusterThatIsSureOfWhatNeverRanIsCaught() throws ReflectiveOperationException {
-        Ablation sure = new Ablation("dev.vatline.wire.Outcome$Failure", "afterARestore", code -> code.aload(0).areturn());
+        Ablation sure = new Ablation(
+                "dev.vatline.wire.Outcome$Failure",
+                "afterARestore",
+                code -> code.aload(0).areturn());
 
-        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(sure.copyOf(RestoredSymptom.class))
-                .anyMatch(it -> it.endsWith("not [UNKNOWN]"))).isTrue();
+        assertThat(LongStream.rangeClosed(1, SEEDS)
+                        .mapToObj(sure.copyOf(RestoredSymptom.class))
+                        .anyMatch(it -> it.endsWith("not [UNKNOWN]")))
+                .isTrue();
     }
 
     @Test

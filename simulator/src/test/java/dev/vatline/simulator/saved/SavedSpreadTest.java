@@ -75,7 +75,8 @@ class SavedSpreadTest {
         SavedCluster cluster = SavedCluster.spread(data, READ, null);
         try (Client early = cluster.client(options -> options.onKernel(kernel))) {
             var answers = IntStream.range(0, KERNELS.size())
-                    .mapToObj(number -> early.lookup("depot-" + number, Courier.class).labels())
+                    .mapToObj(number ->
+                            early.lookup("depot-" + number, Courier.class).labels())
                     .toList();
             cluster.runUntil(() -> cluster.migrating(kernel, 1).isPresent());
 
