@@ -140,14 +140,14 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                         Labels.printable(it.nodes().stream()
                                 .map(node -> node.name() + "=" + node.zone())
                                 .collect(Collectors.joining(" "))));
-            case Amendment.Drain(String name) -> List.of("node drain", name, "");
+            case Amendment.Drain(String name) -> List.of(AuditEntries.DRAIN, name, "");
             case Amendment.Replace it ->
                 List.of("node replace", it.dead(), "by " + it.name() + " at " + it.address() + inZone(it.zone()));
             case Amendment.Abandon it -> List.of("abandon", "kernels " + it.kernels(), it.region());
             case Amendment.Repaired it -> List.of("abandon", "kernels " + it.kernels(), "the repairs have ended");
-            case Amendment.Retire it -> List.of("retire", "kernels " + it.kernels(), it.region());
-            case Amendment.Keep it -> List.of("retire", "kernels " + it.kernels(), "cancelled");
-            case Amendment.Emptied it -> List.of("retire", "kernels " + List.of(it.kernel()), "closed");
+            case Amendment.Retire it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), it.region());
+            case Amendment.Keep it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), "cancelled");
+            case Amendment.Emptied it -> List.of(AuditEntries.RETIRE, "kernels " + List.of(it.kernel()), "closed");
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
             case Amendment.Issue(Token token) ->

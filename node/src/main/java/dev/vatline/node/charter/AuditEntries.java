@@ -6,6 +6,9 @@ import dev.vatline.values.directory.AuditEntry;
 
 /** The form in which charters and the keepers' rows hold entries of the audit log. */
 public final class AuditEntries {
+    public static final String DRAIN = "node drain";
+    public static final String RETIRE = "retire";
+
     private AuditEntries() {}
 
     public static void write(AuditEntry entry, Encoder out) {

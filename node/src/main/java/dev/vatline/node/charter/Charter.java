@@ -220,12 +220,36 @@ public record Charter(
                 .filter(seat -> seat.region().equals(leaving.region()))
                 .sorted(Comparator.comparing(seat -> seat.replicas().getFirst() != leaving.id()))
                 .toList();
-        long surplus = others == 0 ? 0 : staying.size() - others * layout.kernelsPerNode();
+        long surplus = others == 0 ? 0 : staying.size() - (others + sharesKeptAfter(leaving)) * layout.kernelsPerNode();
         return staying.stream()
                 .map(Seat::kernel)
                 .filter(kernel -> !bound.contains(kernel))
                 .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
                 .toList();
+    }
+
+    /** How many drains in a node's region came after its own, and retired nothing. Their shares are not its to retire. */
+    private int sharesKeptAfter(ClusterMap.Member drained) {
+        int kept = 0;
+        boolean hasRetired = false;
+        for (AuditEntry change : changes.reversed()) {
+            if (isDrainOf(drained, change)) {
+                return kept;
+            }
+            if (change.action().equals(AuditEntries.DRAIN)) {
+                boolean isNeighbour = map.nodes().stream()
+                        .anyMatch(node -> node.region().equals(drained.region()) && isDrainOf(node, change));
+                kept += isNeighbour && !hasRetired ? 1 : 0;
+                hasRetired = false;
+            }
+            hasRetired |= change.action().equals(AuditEntries.RETIRE) && change.detail().isEmpty();
+        }
+        // A node that left before all the listed changes has no share left.
+        return drained.standing() == ClusterMap.Standing.REMOVED ? map.kernels().size() : 0;
+    }
+
+    private static boolean isDrainOf(ClusterMap.Member node, AuditEntry change) {
+        return change.action().equals(AuditEntries.DRAIN) && change.subject().equals(node.name());
     }
 
     /** The key of the keepers' row that holds it. */

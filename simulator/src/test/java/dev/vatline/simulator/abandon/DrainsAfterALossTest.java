@@ -66,13 +66,48 @@ class DrainsAfterALossTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing records which drain left a surplus", withExceptions = AssertionError.class)
     void oneThatHadFinishedRetiresNoneThatALaterDrainKept() {
         drainInTwoGoes();
         site.amend(new Amendment.Drain("west-2"));
         world.runUntil(() -> world.map().hasRemoved("west-2"));
 
         assertThat(surplusWithout("west-1")).isEmpty();
+        makeManyChanges();
+        assertThat(surplusWithout("west-1")).isEmpty();
+    }
+
+    @Test
+    void anInterruptedOneStillRetiresItsShareAfterAnotherHasFinished() {
+        drain("west-1");
+        List<Integer> second = surplusWithout("west-2");
+        drain("west-2");
+        site.amend(new Amendment.Retire(second, ""));
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(surplusWithout("west-1")).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the map lists only its latest changes", withExceptions = AssertionError.class)
+    void soItDoesAfterManyOtherChanges() {
+        drain("west-1");
+        makeManyChanges();
+
+        assertThat(surplusWithout("west-1")).hasSize(1);
+    }
+
+    private void drain(String node) {
+        site.amend(new Amendment.Drain(node));
+        world.runUntil(() -> world.map().hasRemoved(node));
+        world.run(Duration.ofSeconds(5));
+    }
+
+    private void makeManyChanges() {
+        for (int pair = 0; pair < 16; pair++) {
+            site.amend(new Amendment.Retire(List.of(8), "south"));
+            site.amend(new Amendment.Keep(List.of(8)));
+        }
+        world.run(Duration.ofSeconds(5));
     }
 
     @Test
