@@ -28,7 +28,7 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     private final Table<String, Boolean> broken = table();
 
     /**
-     * Has one row after a call that needed another kernel on its way to the queue: the {@link Service#receipt}, through which the
+     * Has one row after a call that could be held up on its way to the queue: the {@link Service#receipt}, through which the
      * next call goes. All of the vat shares the reference to the queue, and a renewal would let that call skip a lost one.
      */
     private final Table<String, Service> receipts = table();
@@ -69,7 +69,8 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
             UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
             Service queue = receipt == null ? service : receipt;
             queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
-            if (receipt != null || !isQueueAtHand(scope)) {
+            // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
+            if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
                 receipts.put("", queue.receipt());
             }
         } else {
