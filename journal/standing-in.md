@@ -23,7 +23,7 @@ Only the kernel where a vat was given a promise knows whose its ticket is. If th
 so it is stranded if one of those is lost.
 
 A result that is only awaited has no place, so its answer is the only copy of its outcome. If the lost kernel had acknowledged that, no survivor can tell whether it was 5 or 6.
-One that was still in a survivor's outbox could be sent again if it held no references. That was not built: it would have to be stored from the abandonment until the stand-in knows the vat.
+One that was still in a survivor's outbox [is kept and sent on](bugs/abandon-discarded-the-only-answer.md), if it holds no references.
 
 ## Cost
 

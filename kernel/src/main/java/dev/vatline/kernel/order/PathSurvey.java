@@ -74,6 +74,7 @@ final class PathSurvey {
     }
 
     private final Set<Integer> abandoned;
+    private final AnswerSurvey answers;
     private final PagedKeys places;
     private final PagedMap<Hop> forwarders;
     private final PagedKeys unresolved;
@@ -95,8 +96,9 @@ final class PathSurvey {
     /** The vats and sessions that watched from an abandoned kernel, for results that they kept. */
     private final Set<Long> callers = new HashSet<>();
 
-    PathSurvey(Set<Integer> abandoned, Longs.Pages pages) {
+    PathSurvey(Set<Integer> abandoned, AnswerSurvey answers, Longs.Pages pages) {
         this.abandoned = abandoned;
+        this.answers = answers;
         places = new PagedKeys(pages);
         forwarders = hops(pages);
         unresolved = new PagedKeys(pages);
@@ -249,10 +251,12 @@ final class PathSurvey {
         if (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE) {
             found.accept(wait.kernel, wait.failure());
         } else if (!watchers.contains(wait.watcher) || (wait.isCutOff && !hasStandIn)) {
-            boolean canAskAgain = hasStandIn && wait.movedPromise != Names.NONE && wait.path.exists();
-            found.accept(
-                    wait.kernel,
-                    canAskAgain ? new Repair.Rewatch(wait.holder, wait.movedPromise, wait.ticket()) : wait.failure());
+            boolean hasEscaped = hasStandIn && wait.movedPromise != Names.NONE;
+            if (hasEscaped && wait.path.exists()) {
+                found.accept(wait.kernel, new Repair.Rewatch(wait.holder, wait.movedPromise, wait.ticket()));
+            } else if (!hasEscaped || !answers.claim(wait.watcher, wait.kernel)) {
+                found.accept(wait.kernel, wait.failure());
+            }
         }
     }
 

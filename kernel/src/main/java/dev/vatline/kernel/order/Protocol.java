@@ -42,6 +42,7 @@ public final class Protocol {
     public final CallIds callIds;
     public final Sending sending;
     public final StepResults stepResults;
+    final KeptAnswers keptAnswers;
     public final LostFrames lostFrames;
     public final Handover handover;
     final Detours detours;
@@ -115,7 +116,8 @@ public final class Protocol {
         callIds = new CallIds(store);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
-        lostFrames = new LostFrames(links, abandonments, transit, places, replies);
+        keptAnswers = new KeptAnswers(store, links, abandonments);
+        lostFrames = new LostFrames(links, abandonments, transit, places, replies, keptAnswers);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);
         router = new Router(store, detours, moves, links, gate, seams, this, forwarding, mailboxes);

@@ -71,6 +71,9 @@ public sealed interface Repair {
     /** Has a vat that has moved ask again for an answer whose way led through an abandoned kernel. It needs cluster version 5. */
     record Rewatch(long vat, long promise, long ticket) implements Repair {}
 
+    /** Deletes one of the {@link KeptAnswers}, and sends it to its vat's home if it is awaited. It needs cluster version 5. */
+    record PassAnswer(long vat, long result, boolean isAwaited, int home) implements Repair {}
+
     /**
      * Some repairs, to be made together and once.
      *

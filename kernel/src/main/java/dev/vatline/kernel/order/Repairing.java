@@ -116,6 +116,7 @@ public final class Repairing {
                     watchAgain(vat, entry);
                 }
             }
+            case Repair.PassAnswer answer -> protocol.keptAnswers.pass(answer);
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
                 protocol.homes.remember(object, home);

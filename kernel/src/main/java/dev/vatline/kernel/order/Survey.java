@@ -83,6 +83,7 @@ public final class Survey extends Tally {
 
     private final Set<Integer> abandoned;
     private final LinkSurvey links = new LinkSurvey();
+    private final AnswerSurvey answers;
     private final PathSurvey paths;
     private final ResolverSurvey resolvers;
     private final HomeSurvey vats;
@@ -165,7 +166,8 @@ public final class Survey extends Tally {
         this.lists = lists;
         pins = new PagedRecords<>(pages, Pin::pack, Pin::unpack);
         this.abandoned = abandoned;
-        paths = new PathSurvey(abandoned, pages);
+        answers = new AnswerSurvey(pages);
+        paths = new PathSurvey(abandoned, answers, pages);
         resolvers = new ResolverSurvey(pages);
         vats = new HomeSurvey(abandoned);
         homes = new PagedNumbers(pages);
@@ -218,6 +220,7 @@ public final class Survey extends Tally {
                 undecidedCalls.put(key.major(), id);
             }
         });
+        Space.KEPT_ANSWERS.forEach(rows, (key, _) -> answers.kept(id, key));
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(rows, (key, in) -> {
@@ -262,6 +265,7 @@ public final class Survey extends Tally {
         resolvers.finish(this, links, paths, this::add);
         boolean mustWait = weigh() || hasLateRelays || hasLostRelays || hasLateArrivals;
         mustWait |= paths.finish(links.seams(), hasStandIn, this::add);
+        answers.finish(this::add);
         loose.stream().forEach(handle -> announce(handle.major(), (int) handle.minor()));
         for (int id : lastBatches.keySet()) {
             links.abandonedBy(id).forEach((gone, stage) -> {

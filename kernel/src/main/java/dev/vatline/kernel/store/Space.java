@@ -160,7 +160,9 @@ public enum Space {
     /** (position, 0): the requests that this one follows. From version 5 on. */
     FOLLOWING_REQUESTS(79),
     /** (id, 0): some entries of promises that vats were given in the last seconds. From version 5 on. */
-    PASSED_PROMISES(80);
+    PASSED_PROMISES(80),
+    /** (vat, result): an outcome that was on its way to an abandoned kernel, until the next repair. From version 5 on. */
+    KEPT_ANSWERS(81);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -1,5 +1,7 @@
 package dev.vatline.simulator.abandon;
 
+import dev.vatline.simulator.SimulatedNode;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -44,11 +46,15 @@ class EscapedVatsTest {
     interface Ear extends Remote {
         Promise<Void> await(Promise<Long> given, Teller teller);
 
+        Promise<Void> awaitOpening(Site.Book book);
+
         Promise<List<String>> heard();
     }
 
     interface EarSteps {
         void hear(String kind, Promise<Long> number);
+
+        void opened(Promise<Site.Book> book);
     }
 
     static final class Listener extends Durable<EarSteps> implements Ear, EarSteps {
@@ -63,6 +69,18 @@ class EscapedVatsTest {
             Promise<Long> awaited = teller.number();
             after(awaited).hear("awaited", awaited);
             return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> awaitOpening(Site.Book book) {
+            Promise<Site.Book> opened = Promise.of(book.whenOpen());
+            after(opened).opened(opened);
+            return Promise.done();
+        }
+
+        @Override
+        public void opened(Promise<Site.Book> book) {
+            heard.add("opened " + book.succeeded());
         }
 
         @Override
@@ -107,18 +125,69 @@ class EscapedVatsTest {
         site.tools.assertFinished(false);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "nothing keeps the outcome of a result that has no place",
-            withExceptions = AssertionError.class)
-    void soItDoesForAResultThatItOnlyAwaited() {
-        awaitAndLeave(5, 6, 6, 4);
+    @ParameterizedTest
+    @CsvSource({"6,6,4", "6,6,3", "1,6,4", "6,1,4"})
+    void soItDoesForAResultThatItOnlyAwaited(int birth, int watchedIn, int home) {
+        awaitAndLeave(5, birth, watchedIn, home);
         site.world.isolate("south");
         tell();
 
         site.abandonTheSouth();
 
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
+        site.tools.assertFinished(false);
+    }
+
+    @Test
+    void soItDoesIfTheAnswersKernelRestartsBeforeTheRepair() {
+        awaitAndLeave(5, 6, 6, 4);
+        site.world.isolate("south");
+        tell();
+        site.loseTheSouth();
+        site.world.run(Duration.ofSeconds(10));
+        site.world.leaderOf(3).restart();
+        site.world.run(Duration.ofSeconds(10));
+
+        site.repair();
+
         assertThat(heard()).contains("awaited 5");
+        site.tools.assertFinished(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the lost kernel had the only copy of the outcome", withExceptions = AssertionError.class)
+    void soItDoesIfTheLostKernelHadTakenTheAnswer() {
+        awaitAndLeave(5, 6, 6, 4);
+        SimulatedNode home = site.world.leaderOf(4);
+        home.crash();
+        tell();
+        site.world.run(Duration.ofSeconds(15));
+        site.world.leaderOf(6).destroy();
+        site.world.run(Duration.ofSeconds(15));
+        home.restart();
+        site.world.run(Duration.ofSeconds(15));
+
+        site.abandonTheSouth();
+
+        assertThat(heard()).contains("awaited 5");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the lost kernel may have used the reference's weight", withExceptions = AssertionError.class)
+    void soItDoesIfTheAnswerHoldsAReference() {
+        site = Site.large();
+        Site.Book book = site.book("book", 3);
+        site.client.await(site.client
+                .create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(6))
+                .awaitOpening(book));
+        site.move("ear", 4);
+        site.world.isolate("south");
+        book.open();
+        site.world.run(Duration.ofSeconds(1));
+
+        site.abandonTheSouth();
+
+        assertThat(heard()).containsExactly("opened true");
     }
 
     @Test
