@@ -112,7 +112,7 @@ public final class CutReader {
      * next. Nothing that was reported may then be used.
      */
     public boolean finish() {
-        for (Envelope envelope : links.underWay()) {
+        for (Envelope envelope : links.underWay().toList()) {
             isWhole &= !(envelope.frame() instanceof MoveFrame.Cut);
             frame(Stage.LINK, envelope.frame());
         }

@@ -82,7 +82,7 @@ public final class Survey extends Tally {
     private static final int NOWHERE = -1;
 
     private final Set<Integer> abandoned;
-    private final LinkSurvey links = new LinkSurvey();
+    private final LinkSurvey links;
     private final AnswerSurvey answers;
     private final PathSurvey paths;
     private final ResolverSurvey resolvers;
@@ -128,18 +128,19 @@ public final class Survey extends Tally {
     private final Map<Key, Boolean> orphans = new HashMap<>();
 
     /** The changes to counts that are under way, each as its receiver and its name. */
-    private final Set<Key> changes = new HashSet<>();
+    private final PagedKeys changes;
 
     /** Each position that something follows, by its home. */
     private final PagedKeys followed;
 
-    /** The handles of objects that have been let go. Their fences matter only while a relayed call may be left. */
-    private final List<Handle> lingering = new ArrayList<>();
+    /** The same, for the handles of objects that have been let go. Their fences matter only while a relayed call may be left. */
+    private final PagedKeys lingering;
 
-    /** By name: the frames under way that add to its count or need it alive, and how much they add. */
-    private final Map<Long, List<Envelope>> awaited = new HashMap<>();
+    private final AwaitedFrames awaited;
 
-    private final Map<Long, Long> addedWeight = new HashMap<>();
+    /** By name: how much those frames add to its count. */
+    private final PagedNumbers addedWeight;
+
     private int kernel;
 
     /** Those who made a waiting call in a lost kernel. Nothing tells a session from a vat that kept its result. */
@@ -178,6 +179,11 @@ public final class Survey extends Tally {
         verdicts = new PagedKeys(pages);
         followed = new PagedKeys(pages);
         loose = new PagedKeys(pages);
+        links = new LinkSurvey(pages);
+        changes = new PagedKeys(pages);
+        lingering = new PagedKeys(pages);
+        awaited = new AwaitedFrames(pages);
+        addedWeight = new PagedNumbers(pages);
         grips = new PagedRecords<>(pages, Grip::pack, Grip::unpack);
         routes = new PagedRecords<>(pages, Grip::pack, Grip::unpack);
     }
@@ -277,7 +283,7 @@ public final class Survey extends Tally {
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
         if (!isLast) {
-            lingering.forEach(handle -> follow(handle.home, handle.followed()));
+            lingering.stream().forEach(followed::add);
         }
         counts.forEach(this::credit);
         withdrawRedirects();
@@ -290,7 +296,7 @@ public final class Survey extends Tally {
             }
         });
         for (int id : lastBatches.keySet()) {
-            links.strandedAt(id).stream()
+            links.strandedAt(id)
                     .filter(position -> !followed.contains(position))
                     .forEach(position -> add(id, new Repair.Forget((int) position.major(), position.minor())));
         }
@@ -408,7 +414,7 @@ public final class Survey extends Tally {
         if (handle.weight > 0 || Names.kind(handle.name) == Names.Kind.RESOLVER) {
             follow(handle);
         } else if (!Names.isPromise(handle.name)) {
-            lingering.add(handle);
+            Arrays.stream(handle.followed()).forEach(position -> lingering.add(new Key(handle.home, position)));
             // A new copy would turn it away from an abandoned home.
             if (!abandoned.contains(handle.home)) {
                 hinted(handle.name, handle.home);
@@ -504,7 +510,7 @@ public final class Survey extends Tally {
         hold(name, -change);
         changes.add(new Key(kernel, name));
         if (change > 0 && awaitBeforeRelease(name, envelope)) {
-            addedWeight.merge(name, change, Long::sum);
+            addedWeight.add(name, change);
         }
     }
 
@@ -515,7 +521,7 @@ public final class Survey extends Tally {
     private boolean awaitBeforeRelease(long name, Envelope envelope) {
         boolean isAtHome = name != Names.NONE && homes.getOrDefault(name, kernel) == kernel;
         if (isAtHome) {
-            awaited.computeIfAbsent(name, _ -> new ArrayList<>()).add(envelope);
+            awaited.add(name, envelope);
         }
         return isAtHome;
     }
@@ -567,23 +573,11 @@ public final class Survey extends Tally {
             if (home == NOWHERE) {
                 mustWait |= excess != 0 && paths.willHavePlace(name);
             } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(Stage.WAITING))) {
-                long[] after = lastOf(awaited.getOrDefault(name, List.of()));
+                long[] after = awaited.lastOf(name);
                 add(home, new Repair.Weight(name, added + Math.max(excess, 0), Math.min(excess, 0) - added, after));
             }
         }
         return mustWait;
-    }
-
-    /** The positions of those frames that no other follows, latest first, so that a long backlog makes a short fence. */
-    private static long[] lastOf(List<Envelope> frames) {
-        Set<Long> followed = new HashSet<>();
-        frames.forEach(frame -> Arrays.stream(frame.after()).forEach(followed::add));
-        return frames.stream()
-                .map(Envelope::position)
-                .filter(position -> !followed.contains(position))
-                .sorted(Comparator.reverseOrder())
-                .mapToLong(Long::longValue)
-                .toArray();
     }
 
     /** An old home finds a surviving object by way of the object's maker and of its vat's birth kernel. */

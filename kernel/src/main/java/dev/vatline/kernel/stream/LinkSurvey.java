@@ -1,5 +1,9 @@
 package dev.vatline.kernel.stream;
 
+import java.util.function.Supplier;
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.kernel.examine.PagedKeys;
+import dev.vatline.kernel.examine.PagedList;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -27,16 +31,34 @@ public final class LinkSurvey {
     /** Each gap's first position, by its receiver and its last. */
     private final NavigableMap<Key, Long> gaps = new TreeMap<>();
 
-    private final List<Envelope> unacknowledged = new ArrayList<>();
-    private final List<Envelope> parked = new ArrayList<>();
+    private final List<Envelope> unacknowledged;
+    private final List<Envelope> parked;
     private final Map<Long, SeamState> seams = new TreeMap<>();
-    private final Map<Integer, Set<Key>> stranded = new TreeMap<>();
+    private final Map<Integer, PagedKeys> stranded = new TreeMap<>();
+    private final Longs.Pages pages;
+
+    /** Keeps all in the heap. */
+    public LinkSurvey() {
+        this(Longs.Pages.IN_HEAP, ArrayList::new);
+    }
+
+    /** Keeps the frames and the stranded positions in pages. */
+    public LinkSurvey(Longs.Pages pages) {
+        this(pages, () -> new PagedList<>(pages,
+                (envelope, out) -> envelope.write(out.number(envelope.receiver()).name(envelope.position())),
+                in -> Envelope.read(in.count(), in.name(), in)));
+    }
+
+    private LinkSurvey(Longs.Pages pages, Supplier<List<Envelope>> lists) {
+        this.pages = pages;
+        unacknowledged = lists.get();
+        parked = lists.get();
+    }
 
     public void read(int kernel, Rows rows) {
         Map<Integer, Abandonments.Stage> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
         Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.choice(Abandonments.Stage.values())));
-        Set<Key> positions = stranded.computeIfAbsent(kernel, _ -> new TreeSet<>());
-        Space.STRANDED.forEach(rows, (key, _) -> positions.add(key));
+        Space.STRANDED.forEach(rows, (key, _) -> stranded.computeIfAbsent(kernel, _ -> new PagedKeys(pages)).add(key));
         Space.ARRIVALS.forEach(
                 rows, (key, in) -> highest.put(new Key(kernel, key.major()), Gate.Arrivals.read(in).received));
         Space.GAPS.forEach(rows, (key, in) -> gaps.put(new Key(kernel, key.major()), in.name()));
@@ -61,11 +83,10 @@ public final class LinkSurvey {
     }
 
     /** The frames that have been sent to a surviving kernel, and have not left its gate. */
-    public List<Envelope> underWay() {
+    public Stream<Envelope> underWay() {
         return Stream.concat(
                         parked.stream(),
-                        unacknowledged.stream().filter(frame -> !hasArrived(frame.receiver(), frame.position())))
-                .toList();
+                        unacknowledged.stream().filter(frame -> !hasArrived(frame.receiver(), frame.position())));
     }
 
     /** By their tickets. */
@@ -74,13 +95,14 @@ public final class LinkSurvey {
     }
 
     /** The stranded positions that a kernel remembers, each as its home and itself. */
-    public Set<Key> strandedAt(int kernel) {
-        return stranded.getOrDefault(kernel, Set.of());
+    public Stream<Key> strandedAt(int kernel) {
+        return Stream.ofNullable(stranded.get(kernel)).flatMap(PagedKeys::stream);
     }
 
     /** Whether a position on a link into a surviving kernel will never pass. */
     public boolean isLostOrStranded(int home, long position) {
-        return strandedAt(home).contains(new Key(home, position))
+        PagedKeys positions = stranded.get(home);
+        return (positions != null && positions.contains(new Key(home, position)))
                 || (abandonedBy(home).containsKey(Position.sender(position)) && !hasArrived(home, position));
     }
 

@@ -160,6 +160,36 @@ class LimitsOfAbandoningTest {
         assertThat(weigher.riseBytes / promises).isLessThan(720);
     }
 
+    /** These calls have 40 MB. The survey's first two MiB of pages are in the heap, and so is a part of a kernel's rows. */
+    @Test
+    void norAnyForEachCallThatWaitsBehindALostOne() {
+        Site.Book ann = site.book("ann", 0);
+        Site.Book giver = site.book("giver", 2);
+        site.client.await(giver.keep(site.book("book", 1)));
+        site.freeze("south", "west");
+        var _ = giver.writeKept("too large to be copied by way of the east".repeat(2000));
+        var _ = giver.passKept(ann);
+        site.world.run(Duration.ofMillis(200));
+        site.world.isolate("south");
+        Site.Book book = site.client.await(ann.kept());
+        // The heap is weighed while the east is still being read.
+        Site.Book ballast = ann.whenOpen();
+        for (int call = 0; call < 4_000; call++) {
+            var _ = book.write(call + "x".repeat(10_000));
+            var _ = ballast.write(call + "x".repeat(14_000));
+            if (call % 100 == 0) {
+                site.world.run(Duration.ofMillis(500));
+            }
+        }
+        site.loseTheSouth();
+        site.world.run(Duration.ofSeconds(15));
+
+        var weigher = new Weigher();
+        new Salvage(site.world.operator("east"), weigher, 1).survey(false);
+
+        assertThat(weigher.riseBytes).isLessThan(20 << 20);
+    }
+
     /** Each would take 32 bytes or more as an object. The first two MiB of pages are in the heap. */
     @Test
     void itsRepairsNeedNoMemoryForEachBrokenPromise() {
