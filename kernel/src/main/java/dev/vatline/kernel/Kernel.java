@@ -118,6 +118,9 @@ public interface Kernel {
     /** The kernels that have acknowledged nothing for this long, though frames wait for them. */
     List<Integer> stalledPeers(long leastMillis);
 
+    /** The kernels in which an override has given up a frame that others still wait for here. */
+    List<Integer> peersAwaitedInVain();
+
     /** The connections that have the most under way, largest first. */
     List<Backlog> backlogs(int limit);
 

@@ -288,6 +288,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public List<Integer> peersAwaitedInVain() {
+        return protocol.links.peersAwaitedInVain();
+    }
+
+    @Override
     public List<Integer> stalledPeers(long leastMillis) {
         return protocol.links.stalledPeers(leastMillis);
     }

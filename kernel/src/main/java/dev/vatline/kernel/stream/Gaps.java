@@ -1,5 +1,7 @@
 package dev.vatline.kernel.stream;
 
+import dev.vatline.kernel.store.Key;
+import java.util.stream.Stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -37,6 +39,13 @@ final class Gaps {
             gap = firstByLast.higherEntry(gap.getKey());
         }
         return gap != null && Position.sender(gap.getKey()) == sender ? Position.sequence(gap.getValue()) : otherwise;
+    }
+
+    /** The gaps that have shrunk to skips alone, each as its first position and its last. */
+    Stream<Key> skips() {
+        return firstByLast.entrySet().stream()
+                .filter(gap -> Skips.framesAmong(gap.getKey() - gap.getValue() + 1) == 0)
+                .map(gap -> new Key(gap.getValue(), gap.getKey()));
     }
 
     void add(long first, long last) {

@@ -353,6 +353,13 @@ public final class Gate {
         return lookedUpTo.containsKey(sender);
     }
 
+    /** The kernels that have skipped a position for which a frame waits here. It never passes. */
+    Stream<Integer> sendersOfAwaitedSkips() {
+        return gaps.skips()
+                .filter(skip -> awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor()))
+                .map(skip -> Position.sender(skip.major()));
+    }
+
     long parkedFrames(int sender) {
         Arrivals link = arrivals.peek(sender, 0);
         return link == null ? 0 : link.parked;

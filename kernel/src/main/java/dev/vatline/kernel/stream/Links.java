@@ -432,6 +432,10 @@ public final class Links {
                 .toList();
     }
 
+    public List<Integer> peersAwaitedInVain() {
+        return gate.sendersOfAwaitedSkips().distinct().toList();
+    }
+
     public long unacknowledgedFrames() {
         return links.values().stream()
                 .mapToLong(link -> Skips.framesAmong(link.outbox.sent() - link.outbox.acknowledged()))

@@ -444,11 +444,11 @@ public final class Health {
             for (NodeReport.StalledLink link : node.stalledLinks()) {
                 Lead sender = lead(link.from());
                 Lead receiver = lead(link.to());
-                if (sender != null && sender.node == node.node() && receiver != null) {
+                if (sender != null && receiver != null && (sender.node == node.node() || receiver.node == node.node())) {
                     stalled.add("from kernel %d on %s to kernel %d on %s"
                             .formatted(
                                     link.from(),
-                                    names(List.of(node.node())),
+                                    names(List.of(sender.node)),
                                     link.to(),
                                     names(List.of(receiver.node))));
                 }

@@ -35,7 +35,7 @@ public record NodeReport(
         VersionReport versions,
         Optional<String> skippedSearch,
         Optional<List<Integer>> newFolders) {
-    /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. */
+    /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. Or that waits for one which an override gave up. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
     }

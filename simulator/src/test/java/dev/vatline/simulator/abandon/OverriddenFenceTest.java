@@ -1,5 +1,7 @@
 package dev.vatline.simulator.abandon;
 
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.AdminReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
@@ -67,16 +69,31 @@ class OverriddenFenceTest {
             value = "a skipped position neither passes nor counts as lost",
             withExceptions = AssertionError.class)
     void soItDoesIfAnOverrideGivesUpTheCallBeforeIt() {
-        sender.restoreDisk(beforeTheFirst);
-        sender.restart();
-        world.run(A_WHILE);
-        var _ = world.await(world.operator("west").ask(new AdminRequest.OverrideGate(SENDER)));
+        overrideTheSender();
         abandonTheKernelBetween();
 
         assertThat(world.runUntil(second::isSettled, Duration.ofMinutes(2)))
                 .as("it has an outcome")
                 .isTrue();
         assertThat(site.failureOf(second)).isEqualTo("Stranded");
+    }
+
+    @Test
+    void statusNamesTheLinkWhileSuchACallWaits() {
+        overrideTheSender();
+        abandonTheKernelBetween();
+        world.run(A_WHILE);
+
+        var reports = (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()));
+        assertThat(new Health(reports).problems())
+                .anyMatch(problem -> problem.contains("from kernel 3 on west-0 to kernel 1 on east-1"));
+    }
+
+    private void overrideTheSender() {
+        sender.restoreDisk(beforeTheFirst);
+        sender.restart();
+        world.run(A_WHILE);
+        var _ = world.await(world.operator("west").ask(new AdminRequest.OverrideGate(SENDER)));
     }
 
     /** The sender then shows that it serves, and that its link to the target works. */
