@@ -196,8 +196,8 @@ final class NodeLoop implements PeerRouter.Listener {
         List<StalledLink> stalled = new ArrayList<>();
         drivers.forEach(driver -> driver.tell(kernel -> kernel.stalledPeers(StalledLink.SECONDS * 1000L)
                 .forEach(peer -> stalled.add(new StalledLink(driver.id(), peer)))));
-        drivers.forEach(driver -> driver.tell(
-                kernel -> kernel.peersAwaitedInVain().forEach(peer -> stalled.add(new StalledLink(peer, driver.id())))));
+        drivers.forEach(driver -> driver.tell(kernel ->
+                kernel.peersAwaitedInVain().forEach(peer -> stalled.add(new StalledLink(peer, driver.id())))));
         List<Workload> workloads = new ArrayList<>();
         drivers.forEach(driver -> driver.tell(kernel -> workloads.add(kernel.workload(REPORTED_VATS))));
         MapLeader keeper = replicas.mapLeader();

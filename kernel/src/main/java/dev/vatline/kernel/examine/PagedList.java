@@ -1,11 +1,11 @@
 package dev.vatline.kernel.examine;
 
-import java.util.Objects;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 

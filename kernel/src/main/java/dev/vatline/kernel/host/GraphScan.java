@@ -117,7 +117,7 @@ public final class GraphScan {
                     STRANDED,
                     UNREPORTED,
                     LAST_REPAIR,
- KEPT_ANSWERS,
+                    KEPT_ANSWERS,
                     UNDONE_CALLS,
                     WHEREABOUTS,
                     DEPARTED_OBJECTS,

@@ -1,10 +1,10 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
 import dev.vatline.kernel.examine.PagedNumbers;
 import dev.vatline.kernel.examine.PagedRecords;
+import dev.vatline.kernel.store.Key;
 import java.util.function.BiConsumer;
 
 /** The part of a {@link Survey} that finds who awaits the {@link KeptAnswers}. Each is named by its vat and its result. */

@@ -38,7 +38,8 @@ final class AwaitedFrames {
 
     /** The positions of a name's frames that no other follows, latest first, so that a long backlog makes a short fence. */
     long[] lastOf(long name) {
-        return LongStream.iterate(latest.getOrDefault(name, NONE), index -> index != NONE, index -> frames.get(index + 1))
+        return LongStream.iterate(
+                        latest.getOrDefault(name, NONE), index -> index != NONE, index -> frames.get(index + 1))
                 .mapToObj(frames::get)
                 .filter(position -> !followed.contains(new Key(name, position)))
                 .sorted(Comparator.reverseOrder())

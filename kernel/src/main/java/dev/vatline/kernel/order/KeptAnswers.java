@@ -1,18 +1,18 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.stream.Fence;
-import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.frame.Answer;
-import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.frame.Frame;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.wire.Outcome;
-import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.stream.Abandonments;
-import dev.vatline.kernel.stream.Links;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 
 /**

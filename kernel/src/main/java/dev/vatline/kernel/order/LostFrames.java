@@ -18,7 +18,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the frames that cannot go on as they are: those for an abandoned kernel, and those that follow a lost frame. */
-public record LostFrames(Links links, Abandonments abandonments, Transit transit, Places places, Replies replies, KeptAnswers keptAnswers) {
+public record LostFrames(
+        Links links,
+        Abandonments abandonments,
+        Transit transit,
+        Places places,
+        Replies replies,
+        KeptAnswers keptAnswers) {
     /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {

@@ -1,8 +1,7 @@
 package dev.vatline.kernel.stream;
 
-import dev.vatline.kernel.store.Key;
-import java.util.stream.Stream;
 import dev.vatline.base.Decoder;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The positions on links into this kernel that have not arrived, though later ones have. There are few, all in memory. */
 final class Gaps {

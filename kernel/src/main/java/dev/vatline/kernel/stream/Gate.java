@@ -356,7 +356,8 @@ public final class Gate {
     /** The kernels that have skipped a position for which a frame waits here. It never passes. */
     Stream<Integer> sendersOfAwaitedSkips() {
         return gaps.skips()
-                .filter(skip -> awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor()))
+                .filter(skip ->
+                        awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor()))
                 .map(skip -> Position.sender(skip.major()));
     }
 

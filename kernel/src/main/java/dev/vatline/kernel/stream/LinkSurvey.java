@@ -1,10 +1,9 @@
 package dev.vatline.kernel.stream;
 
-import java.util.function.Supplier;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
 import dev.vatline.kernel.examine.PagedList;
-import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import java.util.ArrayList;
@@ -12,9 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What the links and gates of a consistent cut of the surviving kernels hold. */
@@ -44,9 +42,13 @@ public final class LinkSurvey {
 
     /** Keeps the frames and the stranded positions in pages. */
     public LinkSurvey(Longs.Pages pages) {
-        this(pages, () -> new PagedList<>(pages,
-                (envelope, out) -> envelope.write(out.number(envelope.receiver()).name(envelope.position())),
-                in -> Envelope.read(in.count(), in.name(), in)));
+        this(
+                pages,
+                () -> new PagedList<>(
+                        pages,
+                        (envelope, out) ->
+                                envelope.write(out.number(envelope.receiver()).name(envelope.position())),
+                        in -> Envelope.read(in.count(), in.name(), in)));
     }
 
     private LinkSurvey(Longs.Pages pages, Supplier<List<Envelope>> lists) {
@@ -58,7 +60,10 @@ public final class LinkSurvey {
     public void read(int kernel, Rows rows) {
         Map<Integer, Abandonments.Stage> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
         Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.choice(Abandonments.Stage.values())));
-        Space.STRANDED.forEach(rows, (key, _) -> stranded.computeIfAbsent(kernel, _ -> new PagedKeys(pages)).add(key));
+        Space.STRANDED.forEach(
+                rows,
+                (key, _) -> stranded.computeIfAbsent(kernel, _ -> new PagedKeys(pages))
+                        .add(key));
         Space.ARRIVALS.forEach(
                 rows, (key, in) -> highest.put(new Key(kernel, key.major()), Gate.Arrivals.read(in).received));
         Space.GAPS.forEach(rows, (key, in) -> gaps.put(new Key(kernel, key.major()), in.name()));
@@ -85,8 +90,8 @@ public final class LinkSurvey {
     /** The frames that have been sent to a surviving kernel, and have not left its gate. */
     public Stream<Envelope> underWay() {
         return Stream.concat(
-                        parked.stream(),
-                        unacknowledged.stream().filter(frame -> !hasArrived(frame.receiver(), frame.position())));
+                parked.stream(),
+                unacknowledged.stream().filter(frame -> !hasArrived(frame.receiver(), frame.position())));
     }
 
     /** By their tickets. */

@@ -444,7 +444,9 @@ public final class Health {
             for (NodeReport.StalledLink link : node.stalledLinks()) {
                 Lead sender = lead(link.from());
                 Lead receiver = lead(link.to());
-                if (sender != null && receiver != null && (sender.node == node.node() || receiver.node == node.node())) {
+                if (sender != null
+                        && receiver != null
+                        && (sender.node == node.node() || receiver.node == node.node())) {
                     stalled.add("from kernel %d on %s to kernel %d on %s"
                             .formatted(
                                     link.from(),

@@ -1,11 +1,11 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.kernel.order.Repair;
-import dev.vatline.node.peer.Records;
-import dev.vatline.kernel.examine.PagedList;
 import dev.vatline.kernel.Surveyor;
+import dev.vatline.kernel.examine.PagedList;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.peer.Records;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,13 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     private final Map<Integer, PagedRows> unfinished = new HashMap<>();
 
     SurveyReader(Set<Integer> abandoned, boolean renews, SurveyPages forFindings) {
-        surveyor = new Surveyor(abandoned, pages, () -> new PagedList<>(forFindings, (repair, out) -> Records.write(Repair.class, repair, out), in -> Records.read(Repair.class, in)));
+        surveyor = new Surveyor(
+                abandoned,
+                pages,
+                () -> new PagedList<>(
+                        forFindings,
+                        (repair, out) -> Records.write(Repair.class, repair, out),
+                        in -> Records.read(Repair.class, in)));
         this.renews = renews;
     }
 

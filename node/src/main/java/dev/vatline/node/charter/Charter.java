@@ -242,7 +242,8 @@ public record Charter(
                 kept += isNeighbour && !hasRetired ? 1 : 0;
                 hasRetired = false;
             }
-            hasRetired |= change.action().equals(AuditEntries.RETIRE) && change.detail().isEmpty();
+            hasRetired |= change.action().equals(AuditEntries.RETIRE)
+                    && change.detail().isEmpty();
         }
         // A node that left before all the listed changes has no share left.
         return drained.standing() == ClusterMap.Standing.REMOVED ? map.kernels().size() : 0;

@@ -1,7 +1,5 @@
 package dev.vatline.simulator.abandon;
 
-import dev.vatline.simulator.SimulatedNode;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -10,7 +8,9 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -173,7 +173,9 @@ class EscapedVatsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the lost kernel may have used the reference's weight", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the lost kernel may have used the reference's weight",
+            withExceptions = AssertionError.class)
     void soItDoesIfTheAnswerHoldsAReference() {
         site = Site.large();
         Site.Book book = site.book("book", 3);

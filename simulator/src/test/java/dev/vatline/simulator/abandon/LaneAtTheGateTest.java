@@ -1,11 +1,11 @@
 package dev.vatline.simulator.abandon;
 
-import dev.vatline.kernel.frame.Call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.stream.Gate;
 import dev.vatline.values.References;

@@ -1,12 +1,12 @@
 package dev.vatline.simulator.abandon;
 
-import dev.vatline.node.admin.Health;
-import dev.vatline.node.admin.AdminReply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
