@@ -41,6 +41,8 @@ abstract class Connected implements Callable<Integer> {
     @Option(names = "--json", description = "Print one line of JSON, for a failure too.")
     private boolean json;
 
+    private int exitCode = ExitCode.OK;
+
     abstract void run(Client client) throws IOException;
 
     @Override
@@ -53,7 +55,7 @@ abstract class Connected implements Callable<Integer> {
         }
         try (Client client = Client.connect(cluster.operatorOptions())) {
             run(client);
-            return ExitCode.OK;
+            return exitCode;
         } catch (Failure failure) {
             if (json) {
                 Failed failed = new Failed(failure.certainty(), failure.type(), failure.message(), failure.origin());
@@ -86,6 +88,16 @@ abstract class Connected implements Callable<Integer> {
 
     final Duration timeout() {
         return Duration.ofSeconds(timeoutSeconds);
+    }
+
+    /** As {@link #timeout}, with another default. */
+    final Duration timeoutOr(Duration otherwise) {
+        return spec.commandLine().getParseResult().hasMatchedOption("--timeout") ? timeout() : otherwise;
+    }
+
+    /** For a command that has printed only a part of its answer. */
+    final void failInTheEnd() {
+        exitCode = ExitCode.SOFTWARE;
     }
 
     final void print(Object result, String forPeople) {

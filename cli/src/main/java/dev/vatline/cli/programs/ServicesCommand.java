@@ -1,13 +1,10 @@
 package dev.vatline.cli.programs;
 
-import dev.vatline.api.Promise;
 import dev.vatline.cli.admin.Columns;
 import dev.vatline.client.Client;
 import dev.vatline.node.diagnosis.Words;
-import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,26 +19,32 @@ import picocli.CommandLine.Option;
                 "List the services, with their policies and the calls that wait. `vats move` and `vats end` take a service too.",
         subcommands = {ServicesCommand.Create.class, ServicesCommand.Change.class})
 public final class ServicesCommand extends Connected {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
     @Override
     void run(Client client) {
-        FrontDesk desk = client.frontDesk();
-        List<Promise<ServiceInfo>> asked = await(client, desk.services()).stream()
-                .sorted()
-                .map(desk::describeService)
-                .toList();
-        List<ServiceInfo> services =
-                asked.stream().map(each -> await(client, each)).toList();
+        ServiceList list = ServiceList.ask(client, timeout(), timeoutOr(PATIENCE));
         Columns table = new Columns("SERVICE", "WAITING", "RUNNING", "OLDEST", "POLICY", "TROUBLE");
-        services.forEach(it -> table.add(
-                it.name(),
-                it.waiting(),
-                it.running(),
-                it.waiting() == 0 ? null : Words.time(it.oldestMillis()),
-                it.policy().describe(),
-                it.trouble().isEmpty() ? null : it.trouble()));
-        print(
-                Map.of("services", services),
-                services.isEmpty() ? "There is no service." : table.toString().stripTrailing());
+        list.services()
+                .forEach(it -> table.add(
+                        it.name(),
+                        it.waiting(),
+                        it.running(),
+                        it.waiting() == 0 ? null : Words.time(it.oldestMillis()),
+                        it.policy().describe(),
+                        it.trouble().isEmpty() ? null : it.trouble()));
+        list.silentServices().forEach(name -> table.add(name, null, null, null, null, "it does not answer"));
+        String text = table.toString().stripTrailing();
+        if (list.silentKernels() > 0) {
+            text += "\nSome may be missing: %s with names did not answer. See `vatline status`."
+                    .formatted(Words.count(list.silentKernels(), "kernel"));
+        }
+        if (list.lacksAny()) {
+            print(list, text);
+            failInTheEnd();
+        } else {
+            print(Map.of("services", list.services()), list.services().isEmpty() ? "There is no service." : text);
+        }
     }
 
     @Command(name = "create", description = "Create a service, for Java workers or for an HTTP address.")

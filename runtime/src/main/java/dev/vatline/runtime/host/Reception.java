@@ -111,6 +111,12 @@ record Reception(
     }
 
     @Override
+    public Promise<List<Promise<List<String>>>> servicesByKernel() {
+        require(Role.OBSERVE, "list services");
+        return Promise.of(hosts.askEveryShard(Host::listServicesOfShard));
+    }
+
+    @Override
     public WorkerDesk joinService(String name) {
         Refusals.checkName("service", name);
         if (!Objects.requireNonNull(hosts.grant()).mayServe(name)) {

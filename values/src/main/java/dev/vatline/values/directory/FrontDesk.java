@@ -63,6 +63,9 @@ public interface FrontDesk extends Remote {
     /** Their names. */
     Promise<List<String>> services();
 
+    /** The same, with one part for each kernel that keeps names, so that none waits for another. Release 0.4.0 lacks this. */
+    Promise<List<Promise<List<String>>>> servicesByKernel();
+
     WorkerDesk joinService(String name);
 
     Promise<List<Directory.Entry>> list(String prefix, String after, int limit, String caller);
