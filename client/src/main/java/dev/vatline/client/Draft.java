@@ -164,7 +164,7 @@ final class Draft implements Work {
                 }
             }
         }
-        Lookup.usedBy(this).flatMap(Lookup::awaited).forEach(used::add);
+        Lookup.awaitedBy(this).forEach(used::add);
         Held result = once.result;
         used.removeIf(held -> held == result || inBlock.contains(held.resolverName));
         return used;

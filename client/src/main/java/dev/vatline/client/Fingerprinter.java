@@ -43,6 +43,7 @@ final class Fingerprinter {
     private boolean hasSetOrMap;
     private boolean hasGivenObjects;
     private boolean hasAlikeItems;
+    private boolean hasDates;
     private long sum;
     private long own;
     private boolean hasOwn;
@@ -79,7 +80,7 @@ final class Fingerprinter {
                 walk(draft, identities, Way.strict(null), false).sum,
                 usual.hasGivenObjects,
                 draft.orders == null ? 0 : walk(draft, identities, Way.strict(draft.orders), true).sum,
-                usual.hasAlikeItems ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0,
+                usual.hasAlikeItems || usual.hasDates ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0,
                 usual.hasSetOrMap ? walk(draft, identities, Way.AS_WRITTEN, true).sum : 0,
                 whole.known()));
     }
@@ -168,6 +169,7 @@ final class Fingerprinter {
         isExact &= item.isExact;
         hasOwn |= item.hasOwn;
         hasGivenObjects |= item.hasGivenObjects;
+        hasDates |= item.hasDates;
         hasAlikeItems = true;
         own += item.own == 0 ? 0 : Fingerprint.term(place, item.own);
     }
@@ -175,7 +177,9 @@ final class Fingerprinter {
     /** An object counts as the alias that it had at first, and a resolver as its own. No other process has those. */
     private long identityOfOwn(Held held) {
         if (held.own != null && Names.isPromise(held.name())) {
-            return held.own.identityOf(held);
+            OwnPromise.Identity identity = held.own.identityOf(held, identities);
+            isExact &= identity.isExact();
+            return identity.number();
         }
         ExportedObject.Target target = held.export == null ? null : held.export.target;
         return target == null ? held.name() : identities.of(target.object(), held.name());
@@ -194,9 +198,19 @@ final class Fingerprinter {
         return lookup != null && lookup.mayBeLane();
     }
 
+    /** Dates count only in the sums that must match the session's or an earlier client's, which cannot leave them out. */
+    private @Nullable Outcome outcomeOf(Held held) {
+        if (awaited != null || way.numbersAlikeItems() || !(held.outcome() instanceof Outcome.Data(Value value))) {
+            return held.outcome();
+        }
+        Value undated = ValueHash.undated(value);
+        hasDates |= undated.contentBytes() < value.contentBytes();
+        return new Outcome.Data(undated);
+    }
+
     private void add(long place, Held held) {
         Integer step = stepsByResult.get(held);
-        Outcome outcome = held.outcome();
+        Outcome outcome = outcomeOf(held);
         Lookup lookup = held.lookup;
         boolean isAwaited = awaited != null && Names.isPromise(held.name()) && awaited.contains(held);
         if (step != null) {
@@ -212,7 +226,6 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));
             hasOwn = true;
-            isExact &= held.own == null || !held.own.hasOrder();
         } else if (outcome == null && !tellsObjects) {
             sum += Fingerprint.term(place, OWN);
         } else if (outcome instanceof Outcome.Data(Value value) && !tellsObjects) {
@@ -232,7 +245,9 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));
             // The session, which may have to finish the whole sum, cannot read a shape.
             if (outcome instanceof Outcome.Data(Value value) && awaited == null) {
-                own += Fingerprint.term(place, new ValueHash(value, false).shape());
+                var hash = new ValueHash(value, false);
+                own += Fingerprint.term(place, hash.shape());
+                isExact &= !hash.hasOtherSpellings();
             }
             hasGivenObjects |= held.inside.stream().anyMatch(Fingerprinter::isGiven);
             // Another process has other names for the promises in a value, and for its own objects.

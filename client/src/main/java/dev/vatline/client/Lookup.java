@@ -28,8 +28,8 @@ final class Lookup {
         this.lane = lane;
     }
 
-    /** Those behind the references that a keyed block takes from outside. */
-    static Stream<Lookup> usedBy(Draft draft) {
+    /** What must settle to show what the lookups have found that a keyed block takes from outside. */
+    static Stream<Held> awaitedBy(Draft draft) {
         var made = draft.steps.stream()
                 .flatMap(step -> Stream.ofNullable(step instanceof Draft.Call call ? call.result() : null))
                 .collect(Collectors.toSet());
@@ -37,9 +37,12 @@ final class Lookup {
                 .flatMap(step -> Stream.concat(
                         Stream.ofNullable(step instanceof Draft.Call call ? call.target() : null),
                         step.mentions().stream()))
+                .flatMap(
+                        held -> held.own == null ? Stream.of(held) : Stream.concat(Stream.of(held), held.own.lookups()))
                 .filter(held -> !made.contains(held))
                 .flatMap(held -> Stream.concat(Stream.of(held), held.inside.stream()))
-                .flatMap(held -> Stream.ofNullable(held.lookup));
+                .flatMap(held -> Stream.ofNullable(held.lookup)
+                        .flatMap(lookup -> Stream.concat(Stream.of(held), lookup.awaited())));
     }
 
     /**

@@ -1,16 +1,15 @@
 package dev.vatline.client;
 
-import static dev.vatline.wire.session.Fingerprint.mix;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.vatline.base.Names;
 import dev.vatline.values.Orders;
-import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
-import dev.vatline.wire.session.Fingerprint;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ final class OwnPromise {
     private boolean isResolverUsed;
     private @Nullable Outcome decision;
     private @Nullable Orders orders;
-    private List<Long> references = List.of();
+    private List<Held> references = List.of();
 
     OwnPromise(AtomicLong identity) {
         this.identity = identity;
@@ -54,7 +53,7 @@ final class OwnPromise {
     /** If the resolver was passed on or used before, only the kernel knows which decision counts. */
     private void decide(Outcome outcome, List<Held> mentions) {
         decision = isResolverUsed ? null : outcome;
-        references = lastingNames(mentions);
+        references = decision == null ? List.of() : mentions;
         isResolverUsed = true;
     }
 
@@ -64,52 +63,43 @@ final class OwnPromise {
     }
 
     /** Whether the program decided it with a set or a map that has an order of its own, which a true retry may not repeat. */
-    boolean hasOrder() {
+    private boolean hasOrder() {
         return orders != null && decision instanceof Outcome.Data(Value value) && orders.in(value.bytes()) != null;
     }
 
-    long identityOf(Held promise) {
-        if (identity.get() == Names.NONE) {
-            Outcome settled = promise.outcome();
-            Outcome outcome = settled == null || (hasOrder() && settled instanceof Outcome.Data) ? decision : settled;
-            List<Long> names = settled == null ? references : lastingNames(promise.inside);
-            identity.set(outcome == null || names.contains(Names.NONE) ? promise.name() : hash(outcome, names));
-        }
-        return identity.get();
-    }
-
-    /** {@link Names#NONE} stands for each that another process would know by another name. */
-    private static List<Long> lastingNames(List<Held> handles) {
-        return handles.isEmpty()
-                ? List.of()
-                : handles.stream().map(OwnPromise::lastingName).toList();
-    }
-
-    private static long lastingName(Held held) {
-        if (held.export != null) {
-            return held.export.lastingName;
-        }
-        return Names.kind(held.name()) == Names.Kind.OBJECT ? held.name() : Names.NONE;
-    }
-
-    private long hash(Outcome outcome, List<Long> names) {
-        return switch (outcome) {
-            case Outcome.Data(Value value) -> {
-                var hash = new ValueHash(value, false, ValueHash.Way.strict(orders));
-                yield mix(mix(hash.hash(), hash.shape()), sum(hash.places(), names));
+    /** The answers of the directory that its decision leads to. They settle unaided, so a request can wait for them. */
+    Stream<Held> lookups() {
+        Set<Held> found = new LinkedHashSet<>();
+        var remaining = new ArrayDeque<>(references);
+        for (Held held = remaining.poll(); held != null; held = remaining.poll()) {
+            if (found.add(held) && held.own != null) {
+                remaining.addAll(held.own.references);
             }
-            case Outcome.Reference _ -> names.getFirst();
-            case Outcome.Failure failure ->
-                Fingerprint.hash((failure.type() + ": " + failure.message()).getBytes(UTF_8));
-        };
+        }
+        return found.stream().filter(held -> held.lookup != null);
     }
 
-    private static long sum(List<ValueHash.Place> places, List<Long> names) {
-        long sum = 0;
-        for (ValueHash.Place place : places) {
-            long inside = place.group().isEmpty() ? names.get(place.reference()) : sum(place.group(), names);
-            sum += Fingerprint.term(place.path(), inside);
-        }
-        return sum;
+    /** @param isExact false if a true retry's promise could count as another number */
+    record Identity(long number, boolean isExact) {}
+
+    Identity identityOf(Held promise, LastingIdentities<Long> objects) {
+        long present = hash(promise, new OutcomeHasher(objects));
+        identity.compareAndSet(Names.NONE, present == Names.NONE ? promise.name() : present);
+        boolean isUndecided = decision == null && promise.outcome() == null;
+        boolean isPlain = present == identity.get()
+                && !hasOrder()
+                && (decision == null ? promise.inside : references).stream().allMatch(OwnPromise::isSameEachTime);
+        return new Identity(identity.get(), isUndecided || isPlain);
+    }
+
+    private static boolean isSameEachTime(Held held) {
+        Lookup lookup = held.lookup;
+        return held.export != null || (lookup != null && !lookup.mayBeLane());
+    }
+
+    long hash(Held promise, OutcomeHasher hasher) {
+        Outcome settled = promise.outcome();
+        Outcome outcome = settled == null || (hasOrder() && settled instanceof Outcome.Data) ? decision : settled;
+        return hasher.of(outcome, settled == null ? references : promise.inside, orders);
     }
 }

@@ -7,6 +7,7 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -79,6 +80,7 @@ public final class ValueHash {
     private long position;
 
     private boolean hasSetOrMap;
+    private boolean hasFields;
 
     /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
     public ValueHash(Value value, boolean isForHost) {
@@ -113,6 +115,19 @@ public final class ValueHash {
         return hasSetOrMap;
     }
 
+    /** Whether the same value can have other bytes, as a set, a map or a record can. */
+    public boolean hasOtherSpellings() {
+        return hasSetOrMap || hasFields;
+    }
+
+    /** A value without the {@link Dates} after it, which are no part of its meaning. */
+    public static Value undated(Value value) {
+        byte[] bytes = value.bytes();
+        return new CborReader(bytes).atDates() == null
+                ? value
+                : new Value(Arrays.copyOf(bytes, CborReader.lengthOfItem(bytes)), value.references());
+    }
+
     public List<Place> places() {
         return places;
     }
@@ -125,6 +140,7 @@ public final class ValueHash {
         position = mix(mix(outer, token.name().hashCode() + variant), tag);
         kinds.add(position);
         hasSetOrMap |= in.isUnordered() || (token == ItemKind.FIELDS && in.isCounted());
+        hasFields |= token == ItemKind.FIELDS;
         long content = content(token, outer == 0);
         position = outer;
         return content;

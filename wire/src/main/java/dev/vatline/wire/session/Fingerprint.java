@@ -32,7 +32,7 @@ public record Fingerprint(
      * @param values one in which all references are alike, and a decimal is no double
      * @param hasGivenObjects whether it uses objects that vats gave it, which may be new on each attempt
      * @param order one that counts the order of the sets and maps that have their own, or zero if none has
-     * @param formerHash what format 2 had for {@code hash}, or zero if that is the same
+     * @param formerHash what an earlier client had for {@code hash}, or zero if that is the same
      * @param written one that counts the order of all sets and maps as they were written, or zero if there are none
      * @param whole one that counts all that must be equal, for comparing with an {@link OpenSum}. Keys do not keep it.
      */
