@@ -111,9 +111,9 @@ final class DoomedPair implements Loss {
     /** A group that has served for five seconds without the pair has no excuse left, and must outlive a restart. */
     private void restartLate() {
         world.run(ELECTING);
-        Set<Integer> recovered = servedBySurvivors();
+        Set<Integer> recovered = amongSurvivors(ReplicaReport::isServing);
         world.run(SecondFailures.DROPPING);
-        recovered.retainAll(servedBySurvivors());
+        recovered.retainAll(amongSurvivors(ReplicaReport::isServing));
         failures.keySet().removeAll(recovered);
         List<SimulatedNode> bereaved = world.nodes().stream()
                 .filter(node -> !isDoomed(node.name()))
@@ -128,7 +128,7 @@ final class DoomedPair implements Loss {
         reboot(bereaved.get(dice.nextInt(bereaved.size())));
         world.run(ELECTING);
         for (long endNanos = world.nowNanos() + RESTARTING.toNanos();
-                !servedBySurvivors().containsAll(recovered); ) {
+                !amongSurvivors(DoomedPair::hasResumed).containsAll(recovered); ) {
             if (world.nowNanos() > endNanos) {
                 throw world.failure("a restart long after the loss of a pair needs an operator");
             }
@@ -136,11 +136,16 @@ final class DoomedPair implements Loss {
         }
     }
 
-    private Set<Integer> servedBySurvivors() {
+    /** A new leader that has run ahead of a lost kernel waits for `abandon`, and needs no override. */
+    private static boolean hasResumed(ReplicaReport replica) {
+        return replica.isServing() || replica.problem().startsWith("it has run calls that");
+    }
+
+    private Set<Integer> amongSurvivors(Predicate<ReplicaReport> test) {
         return world.nodes().stream()
                 .filter(node -> !isDoomed(node.name()))
                 .flatMap(node -> node.replicas().stream())
-                .filter(ReplicaReport::isServing)
+                .filter(test)
                 .map(ReplicaReport::group)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
