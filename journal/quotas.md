@@ -49,7 +49,9 @@ A call that throws for its own reasons is kept. Its caller may never look, and a
 | Always keep it (built, and undone) | One caller can fill the disk, which stops every neighbour. |
 | Keep it within a reserve, and past that treat it like a call that grows the vat (chosen) | The object waits for an operator in the end, as it would if those calls had succeeded. Its senders are then slowed, so the disk is safe. |
 
-The reserve is half the quota, and at least 4 MiB. Kept calls have no counter of their own, and one could not be filled for those that are already saved. So the reserve is used up by the lesser of two bounds on them: how far the vat is past its quota, and what it has outside tables.
+The reserve is half the quota, and at least 4 MiB. Kept calls have no counter of their own, and one could not be filled for those that are already saved. Two bounds on them cost nothing: how far the vat is past its quota, and what it has outside tables.
+Alone, they [took timers for failed calls](bugs/timers-used-up-the-reserve.md). So once both pass the reserve, `KeptCalls` searches the vat's steps, 1,024 for each failed call, and follows what is kept or removed meanwhile. Only what it has found can refuse a call.
+It is not stored. After a change of leader or a move, a vat with many steps keeps more calls until the search has caught up, up to one more reserve. Searching them all at once would stall its kernel.
 A call with a caller is told `OverQuota` past the reserve. An earlier reserve told it what was thrown and silently kept nothing, so that a retry of all failures missed it.
 
 Results cannot be held to a quota either. Take two histories in which a vat saves the promises of 60 calls. In one the results are empty, and in the other each has 16 MiB. No node can tell them apart until the callees have run and committed, and then each result must be kept somewhere, or lost.

@@ -114,6 +114,7 @@ public final class Continuations {
     public void keep(long vat, long id, Continuation continuation) {
         continuation.sinceMillis = homes.timeOf(vat, store.timeMillis());
         continuations.add(vat, id, continuation);
+        followCall(vat, id, continuation, 1);
         continuation.sharesHold = sharedHolds.hasRoom(vat, continuation.object);
         if (!continuation.sharesHold || sharedHolds.add(vat, continuation.object, 1) == 1) {
             exports.hold(continuation.object, 1);
@@ -253,7 +254,23 @@ public final class Continuations {
         clists.unmention(vat, continuation.message.references());
         clists.unmention(vat, continuation.promises);
         letGo(vat, id, continuation);
+        followCall(vat, id, continuation, -1);
         return continuation;
+    }
+
+    /** Begins to weigh them, unless that has begun. */
+    KeptCalls keptCalls(Vat vat) {
+        if (vat.keptCalls == null) {
+            vat.keptCalls = new KeptCalls(continuations, vat.id);
+        }
+        return vat.keptCalls;
+    }
+
+    private void followCall(long vat, long id, Continuation saved, int change) {
+        Vat owner = saved.isCall ? vats.inMemory(vat) : null;
+        if (owner != null && owner.keptCalls != null) {
+            owner.keptCalls.follow(id, saved, change);
+        }
     }
 
     private void letGo(long vat, long id, Continuation continuation) {

@@ -59,7 +59,8 @@ record QuotaCheck(
         }
         long quotaBytes = surroundings.quotaBytes(vat.name, kernel);
         long reserveBytes = Math.max(LEAST_RESERVE_BYTES, quotaBytes / 2);
-        return Math.min(mostKeptBytes, weight(vat) - quotaBytes) > reserveBytes ? refusal : null;
+        boolean mayBeUsedUp = Math.min(mostKeptBytes, weight(vat) - quotaBytes) > reserveBytes;
+        return mayBeUsedUp && continuations.keptCalls(vat).exceed(reserveBytes) ? refusal : null;
     }
 
     /** Follows a turn's effects. */

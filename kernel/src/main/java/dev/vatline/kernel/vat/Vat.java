@@ -56,6 +56,9 @@ public final class Vat {
     @Nullable
     UncountedLinks links;
 
+    @Nullable
+    KeptCalls keptCalls;
+
     public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;

@@ -71,6 +71,11 @@ public final class Vats implements Mailboxes {
         return vats.edit(id, 0);
     }
 
+    @Nullable
+    Vat inMemory(long id) {
+        return vats.cached(id, 0);
+    }
+
     /** Up to {@code limit} of the vats with higher ids, in order. */
     public List<Vat> after(long id, int limit) {
         return vats.keys(new Key(id + 1, 0), new Key(Long.MAX_VALUE, 0), limit).stream()

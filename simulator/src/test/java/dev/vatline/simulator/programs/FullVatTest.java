@@ -68,9 +68,13 @@ class FullVatTest {
         Promise<byte[]> await(int number);
 
         Promise<Void> answer(int number);
+
+        Promise<Void> setReminders(int count);
     }
 
     interface Chores {
+        void remind(byte[] line);
+
         Promise<Void> clearFrom(int number);
     }
 
@@ -129,6 +133,17 @@ class FullVatTest {
             filed.remove(number);
             return number == 0 ? Promise.done() : later().clearFrom(number - 1);
         }
+
+        @Override
+        public Promise<Void> setReminders(int count) {
+            for (int i = 0; i < count; i++) {
+                after(Duration.ofDays(1)).remind(new byte[LINE_BYTES]);
+            }
+            return Promise.done();
+        }
+
+        @Override
+        public void remind(byte[] line) {}
 
         @Override
         public void forgetHead() {
@@ -203,6 +218,20 @@ class FullVatTest {
     }
 
     @Test
+    @ExpectedToFail(value = "their reserve is larger than a small quota", withExceptions = AssertionError.class)
+    void keptFailuresStopAtTheQuota() {
+        assertStaysNearItsQuota(number -> {
+            var _ = archive.decline(page(number));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "their reserve is larger than a small quota", withExceptions = AssertionError.class)
+    void failedOneWayCallsStopAtTheQuota() {
+        assertStaysNearItsQuota(number -> archive.reject(page(number)));
+    }
+
+    @Test
     void keptFailuresStopAtTheirReserve() {
         List<Promise<Void>> unseen = new ArrayList<>();
 
@@ -232,11 +261,18 @@ class FullVatTest {
     @Test
     void failedOneWayCallsWaitPastTheirReserveAndNoneIsLost() {
         limit("archive", LARGE_QUOTA_BYTES);
+        long bytesBefore = storedBytes();
+        long keptBytes = 0;
         for (int number = 0; number < 20; number++) {
             archive.reject(volume(number));
             world.run(Duration.ofSeconds(1));
+            // Calls that wait are stored too.
+            if (world.kernel(0).parkedTurns().isEmpty()) {
+                keptBytes = storedBytes() - bytesBefore;
+            }
         }
 
+        assertThat(keptBytes).isBetween((long) LARGE_QUOTA_BYTES, 2L * LARGE_QUOTA_BYTES);
         List<Unobserved> kept = world.kernel(0).failures();
         assertThat(kept.size() * VOLUME_BYTES).isBetween(LARGE_QUOTA_BYTES, 2 * LARGE_QUOTA_BYTES);
         assertThat(world.kernel(0).parkedTurns()).map(it -> it.failure().type()).containsExactly("OverQuota");
@@ -249,6 +285,80 @@ class FullVatTest {
 
         assertThat(world.kernel(0).parkedTurns()).isEmpty();
         assertThat(world.kernel(0).failures()).hasSize(20 - kept.size()).noneMatch(it -> it.object() == Names.NONE);
+    }
+
+    @Test
+    void timersDoNotUseUpThatReserve() {
+        fillWithTimers();
+
+        Promise<Void> declined = archive.decline(page(0));
+        archive.reject(page(0));
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(declined.failure().orElseThrow().getMessage()).contains("not wanted");
+        assertThat(world.kernel(0).parkedTurns()).isEmpty();
+        assertThat(client.await(archive.write(1))).isEqualTo(page(1));
+    }
+
+    @Test
+    void besideTimersTheReserveEndsAndADismissalFreesIt() {
+        fillWithTimers();
+        rejectVolumes(8);
+        assertThat(world.kernel(0).failures()).hasSize(5);
+
+        decide(
+                AdminRequest.Decide.Action.DISMISS,
+                world.kernel(0).failures().getFirst().id());
+        retryParkedTurn();
+
+        assertThat(world.kernel(0).failures()).hasSize(5);
+        assertThat(world.kernel(0).parkedTurns()).map(it -> it.failure().type()).containsExactly("OverQuota");
+    }
+
+    @Test
+    void aRestartGivesNoNewReserve() {
+        limit("archive", QUOTA_BYTES);
+
+        assertKeepsNoMoreAfterARestart();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each failed call searches only a page of the steps", withExceptions = AssertionError.class)
+    void norDoesItBesideManyTimers() {
+        fillWithTimers();
+
+        assertKeepsNoMoreAfterARestart();
+    }
+
+    private void assertKeepsNoMoreAfterARestart() {
+        rejectVolumes(8);
+        int kept = world.kernel(0).failures().size();
+        world.losePower();
+        world.heal();
+        world.run(Duration.ofSeconds(30));
+
+        retryParkedTurn();
+
+        assertThat(world.kernel(0).failures()).hasSize(kept);
+    }
+
+    private void fillWithTimers() {
+        IntStream.range(0, 10).forEach(_ -> client.await(archive.setReminders(LINES / 10)));
+        limit("archive", QUOTA_BYTES);
+    }
+
+    private void rejectVolumes(int count) {
+        for (int number = 0; number < count; number++) {
+            archive.reject(volume(number));
+            world.run(Duration.ofSeconds(1));
+        }
+    }
+
+    private void retryParkedTurn() {
+        decide(
+                AdminRequest.Decide.Action.RETRY,
+                world.kernel(0).parkedTurns().getFirst().id());
+        world.run(Duration.ofSeconds(5));
     }
 
     @Test
