@@ -37,15 +37,11 @@ final class ItemOrigins {
         return places > 0
                 && IntStream.range(0, places)
                         .filter(place -> copy.containers().get(place).hasChanged())
-                        .allMatch(place -> sourcesAt(place, null).equals(Set.of(copy)));
+                        .allMatch(place -> sourcesAt(place).equals(Set.of(copy)));
     }
 
-    /**
-     * The collections that have gained an item which is not put, while another copy's items are.
-     *
-     * @param updated the copy that the table gave to a function, if any
-     */
-    List<Container> withLostItems(@Nullable Object updated) {
+    /** The collections that have gained an item which is not put, while another copy's items are. */
+    List<Container> withLostItems() {
         List<Container> found = new ArrayList<>(0);
         Set<@Nullable Object> saved = null;
         for (int place = 0; place < places; place++) {
@@ -55,7 +51,7 @@ final class ItemOrigins {
                 if (copy.value() == put.value() || !container.hasChanged()) {
                     continue;
                 }
-                sources = sources == null ? sourcesAt(place, updated) : sources;
+                sources = sources == null ? sourcesAt(place) : sources;
                 if (!sources.isEmpty() && !sources.contains(copy)) {
                     saved = saved == null ? withPutItems(new HashSet<>()) : saved;
                     if (!saved.containsAll(container.gained())) {
@@ -67,8 +63,8 @@ final class ItemOrigins {
         return found;
     }
 
-    /** The copies that alone had some item that is put. If there are none, an item that they share is taken to be the updated one's. */
-    private Set<Contents> sourcesAt(int place, @Nullable Object updated) {
+    /** The copies that alone had some item that is put. An item that they share shows nothing. */
+    private Set<Contents> sourcesAt(int place) {
         Set<@Nullable Object> items =
                 putItems == null ? withPutItems(Collections.newSetFromMap(new IdentityHashMap<>())) : putItems;
         putItems = items;
@@ -81,9 +77,7 @@ final class ItemOrigins {
             }
         }
         Set<Contents> sources = new HashSet<>(owners.values());
-        if (sources.remove(Contents.NONE) && sources.isEmpty()) {
-            copies.stream().filter(copy -> copy.value() == updated).forEach(sources::add);
-        }
+        sources.remove(Contents.NONE);
         return sources;
     }
 

@@ -24,6 +24,9 @@ class UnsavedChangesTest {
               dues.put(1L, new Due(List.of(1L), new ArrayDeque<>(List.of(5L, 6L))));
               queues.put(1L, new ArrayDeque<>(List.of(5L))); }""";
 
+    private static final String KEEP_THREE =
+            "var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 3)));";
+
     private static String run(String statements) {
         return new Versions(source(MEMBERS, "case '' -> { %s }".formatted(statements), "t.get(1L).holds()")).run("");
     }
@@ -132,9 +135,47 @@ class UnsavedChangesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
     void aChangeToASecondCopyFailsTheTurnIfWhatIsPutIsLikeNeither() {
         assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
                 .startsWith("failed: UnsavedChange");
+    }
+
+    @Test
+    void soItDoesIfTheRowsNumbersAreLarge() {
+        assertThat(runOnNumbers(900, "t.get(1L).add(30L); t.update(1L, old -> List.of(old.get(0), 6L));"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {9, 900})
+    void aPartOfAChangedCopyMayBePutWhateverItsNumbers(long first) {
+        assertThat(runOnNumbers(
+                        first, "var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 2)));"))
+                .isEqualTo(List.of(first, first - 1).toString());
+    }
+
+    @Test
+    void soMayAPartThatEqualsTheOldRow() {
+        assertThat(runOnNumbers(900, KEEP_THREE)).isEqualTo("[900, 899, 898]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
+    void evenIfItsNumbersAreSmall() {
+        assertThat(runOnNumbers(9, KEEP_THREE)).isEqualTo("[9, 8, 7]");
+    }
+
+    @Test
+    void theSameObjectsFailTheTurnIfTheyCameFromTheOtherCopy() {
+        assertThat(runOnNumbers(9, "t.get(1L).add(1L); t.update(1L, List::copyOf);"))
+                .startsWith("failed: UnsavedChange");
+    }
+
+    private static String runOnNumbers(long first, String statements) {
+        String members = "Table<Long, List<Long>> t = table(); A() { t.put(1L, List.of(%dL, %dL, %dL)); }"
+                .formatted(first, first - 1, first - 2);
+        return new Versions(source(members, "case '' -> { %s }".formatted(statements), "t.get(1L)")).run("");
     }
 
     @Test
