@@ -128,7 +128,7 @@ public final class NodesCommand {
         AdminReply.Reports status = operator.status();
         for (String name : names) {
             if (status.clusterVersion() >= Versions.SECOND) {
-                operator.amend(new Amendment.Accept(name));
+                operator.client().acceptFolder(name).join().expect(AdminReply.Done.class);
                 System.out.println("The data folder of " + name + " is accepted.");
             } else if (status.map().named(name) == null) {
                 throw new IllegalArgumentException("the cluster has no node named " + Labels.printable(name));

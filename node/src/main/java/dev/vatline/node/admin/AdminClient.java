@@ -84,6 +84,11 @@ public final class AdminClient implements Administration {
         });
     }
 
+    /** It is done only once the folder on which a node now runs is accepted. */
+    public CompletableFuture<AdminReply> acceptFolder(String node) {
+        return new FolderAcceptance(loop, this, node).attempt();
+    }
+
     /** Asks for an override, unless one of the group's nodes is silent to the cluster and answers here. */
     public CompletableFuture<AdminReply> override(int group) {
         return ask(new AdminRequest.Status(), Duration.ZERO)
