@@ -38,6 +38,7 @@ The session cannot tell a lane from a vat, so a lookup's term has two values, an
 | Let no call at all pass a held first request | Nearly every held request would go early, which costs three requests each. |
 | Wait a moment before sending early | That program would pay the moment on every call. |
 | Leave an early key without a fingerprint until its client sends one | A worker that is killed under load would get `UNKNOWN` for many true retries. |
+| Forget a key whose target the crash broke, so that the retry runs | A vat may have been given the first result, seen `NOT_RUN`, and refunded it. It would not help a broken argument either, since that call has run. |
 | Tell the caller at once, but give the call out again after a crash | An object that is not published gets no second delivery. |
 
 ## What is left
