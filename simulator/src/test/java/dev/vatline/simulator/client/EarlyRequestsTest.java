@@ -4,6 +4,7 @@ import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.wire.session.OpenSum;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
@@ -362,6 +363,19 @@ class EarlyRequestsTest extends ClientTestBase {
         Desk again = client.await(find("ann"));
         Desk found = slowly("bob");
         assertSucceeds(client.once("key", () -> again.setNext(found)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a session finishes a sum in one step", withExceptions = AssertionError.class)
+    void aRetryGetsItsResultThoughTheFirstHadVeryManyPromises() {
+        Counter counter = client.await(client.create("counter", Counter.class, Blueprint.of(Counting.class)));
+        Desk slow = slowly("ann");
+        var desks = Set.of(upTo(OpenSum.MOST_TERMS + 1).stream().map(_ -> slow.another()).toList());
+        Promise<Integer> first = client.once("key", () -> counter.count(desks));
+        answerACall();
+        client.await(first);
+
+        assertSucceeds(client.once("key", () -> counter.count(desks)));
     }
 
     @Test
