@@ -6,8 +6,8 @@ Found by: an independent check of the record, with killed clients.
 
 **Cause.** The decision was held behind a keyed request on its value. Later work was lined up by the resolver's name alone, so a use of the promise passed it.
 
-**Fix.** A use of a promise waits for the decisions of it that came before.
+**Fix.** A call on a promise, or a keyed request that passes it, waits for the decisions of it that came before. At first a plain call that passed it waited too. An independent test then hung a program in which that call settled what the decision waited for, so that case is a known issue.
 
 **Cost.** Such a call waits as if it had passed the value itself.
 
-**Test.** `EarlyRequestsTest.aCallIsNotConfirmedBefore*`, `aRequestIsNotSentEarlier*`.
+**Test.** `EarlyRequestsTest.aKeyedCallIsNotConfirmedBefore*`, `aRequestIsNotSentEarlier*`.

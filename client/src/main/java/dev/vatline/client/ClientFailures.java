@@ -18,10 +18,6 @@ final class ClientFailures {
             "this keyed request was not sent: it waits for a promise whose decision passes its target or its result,"
                     + " and so must follow it");
 
-    static final Outcome.Failure BEHIND_REPEAT = notRun(
-            "KeyReused",
-            "it has held up an answer for a minute, behind a retry of once whose first request still waits for a promise");
-
     static final Outcome.Failure REPEAT_HOLDS_ANSWER = unknown(
             "KeyReused",
             "this key was used, perhaps for this very request: the two cannot be compared before their promises settle,"

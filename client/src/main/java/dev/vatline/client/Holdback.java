@@ -86,9 +86,6 @@ final class Holdback {
         private final List<Topic> topics = new ArrayList<>();
         private final List<Waiting> followers = new ArrayList<>();
 
-        /** Those of them that E-order puts behind it. */
-        private final List<Waiting> laterSends = new ArrayList<>();
-
         /** How many promises and pieces of work it waits for. */
         private int missing;
 
@@ -208,7 +205,7 @@ final class Holdback {
             return;
         }
         if (use == KeyUse.NONE) {
-            earlyKeys.add(Objects.requireNonNull(request.once).key());
+            earlyKeys.add(Objects.requireNonNull(request.once).key(), outsideTargets(request));
         } else if (isOpen) {
             askAgainMillis = toAskAgain.isEmpty() ? nowMillis + ASK_AGAIN_MILLIS : askAgainMillis;
             toAskAgain.add(request);
@@ -224,23 +221,10 @@ final class Holdback {
         for (Waiting waiting : takeAll()) {
             switch (waiting.work) {
                 case Draft draft
-                when ClientFailures.BEHIND_REPEAT.equals(draft.refusal) -> passOnRefused(draft, waiting.arrival);
-                case Draft draft
                 when draft.keyUse == KeyUse.NONE || draft.refusal != null -> arrange(draft, waiting.arrival, List.of());
                 case Work.Release(Held released) when released.heldRelease != waiting -> {}
                 default -> arrange(waiting.work, waiting.arrival, unsettled(waiting.promises));
             }
-        }
-    }
-
-    /** Nothing would decide a promise again, so it is broken. */
-    private void passOnRefused(Draft draft, Arrival arrival) {
-        passOn(draft);
-        if (draft.steps.size() == 1 && draft.steps.getFirst() instanceof Draft.Resolve decision) {
-            Draft rejection = new Draft(new Caller())
-                    .add(new Draft.Resolve(decision.resolver(), ClientFailures.BEHIND_REPEAT.asUnknown(), List.of()));
-            intake.count(rejection);
-            arrange(rejection, arrival, List.of());
         }
     }
 
@@ -269,7 +253,9 @@ final class Holdback {
                 if (draft.isAnswer()) {
                     follow(waiting, All.ANSWERS);
                 }
-                if (!draft.isRepeat() && !draft.isAnswer() && !hasOnly(draft, Draft.AwaitRoom.class)) {
+                if (!draft.isRepeat()
+                        && !draft.isAnswer()
+                        && !draft.steps.stream().allMatch(Draft.AwaitRoom.class::isInstance)) {
                     join(waiting, All.UNSAVED_SENDS);
                     // A decision that waits only for an answer's sake lets others pass, which those sends may need.
                     if (waiting.missing > 1 || draft.hasCall()) {
@@ -326,28 +312,25 @@ final class Holdback {
         countDown(refused);
     }
 
-    /** Whether a repeat is all that keeps later calls behind its key's first request. It is never given up. */
+    /**
+     * Whether a repeat is all that keeps later calls behind its key's first request. It is never given up, and neither are they:
+     * an answer that follows them would say that they were saved.
+     */
     private boolean standsForFirst(Draft repeat) {
-        return repeat.awaitsFirst
-                || (behindOwnAttempt.contains(repeat)
-                        && earlyKeys.mayHave(Objects.requireNonNull(repeat.once).key()));
+        String key = Objects.requireNonNull(repeat.once).key();
+        return (repeat.awaitsFirst || (behindOwnAttempt.contains(repeat) && earlyKeys.mayHave(key)))
+                && !earlyKeys.targetsOf(key).containsAll(outsideTargets(repeat));
     }
 
-    private void refuseSendsBehind(Waiting repeat, Set<Waiting> seen) {
-        var behind = new ArrayDeque<>(repeat.laterSends);
-        for (Waiting waiting = behind.poll(); waiting != null; waiting = behind.poll()) {
-            if (seen.add(waiting) && waiting.work instanceof Draft draft) {
-                behind.addAll(waiting.laterSends);
-                if (!draft.isRepeat() && (draft.hasCall() || hasOnly(draft, Draft.Resolve.class))) {
-                    draft.refusal = ClientFailures.BEHIND_REPEAT;
-                    mustRearrange = true;
-                }
+    private static Set<Held> outsideTargets(Draft request) {
+        Set<Held> targets = new HashSet<>();
+        for (Draft.Step step : request.steps.reversed()) {
+            if (step instanceof Draft.Call call) {
+                targets.remove(call.result());
+                targets.add(call.target());
             }
         }
-    }
-
-    private static boolean hasOnly(Draft draft, Class<? extends Draft.Step> kind) {
-        return draft.steps.stream().allMatch(kind::isInstance);
+        return targets;
     }
 
     /** Some work, and all that it waits behind. */
@@ -363,7 +346,7 @@ final class Holdback {
 
     /**
      * The client cannot tell a slow promise from one that only held work would decide. So after a minute first requests are sent
-     * early, and the repeats that hold up an answer are refused, or else the calls behind them. Returns whether there may be work to pass on.
+     * early, and the repeats that hold up an answer are refused. Returns whether there may be work to pass on.
      */
     boolean endLongWaits(long nowMillis) {
         if (!all.isEmpty() && all.getFirst().arrival.isLongAgo(nowMillis) && nowMillis >= nextWarningMillis) {
@@ -399,14 +382,12 @@ final class Holdback {
                 overdue.add(waiting);
             }
         }
-        Set<Waiting> seen = new HashSet<>();
         for (Waiting waiting : ahead(overdue)) {
-            if (!(waiting.work instanceof Draft draft) || !draft.isRepeat() || draft.refusal != null) {
-                continue;
-            }
-            if (standsForFirst(draft)) {
-                refuseSendsBehind(waiting, seen);
-            } else if (!unsettled(waiting.promises).isEmpty()) {
+            if (waiting.work instanceof Draft draft
+                    && draft.isRepeat()
+                    && draft.refusal == null
+                    && !unsettled(waiting.promises).isEmpty()
+                    && !standsForFirst(draft)) {
                 draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
                 mustRearrange = true;
             }
@@ -454,7 +435,10 @@ final class Holdback {
     private void mention(Waiting waiting, List<Held> references) {
         for (Held held : reach(references)) {
             follow(waiting, new Sends(held.name()));
-            follow(waiting, new Decisions(held.resolverName));
+            // A key would keep the broken outcome. A plain call passes, since what the decision waits for may need it.
+            if (waiting.work instanceof Draft draft && draft.once != null) {
+                follow(waiting, new Decisions(held.resolverName));
+            }
             use(waiting, held);
         }
     }
@@ -467,7 +451,7 @@ final class Holdback {
         }
         switch (step) {
             case Draft.Call call -> {
-                if (draft.letsPass(call.target())) {
+                if (draft.letsPass(call.target()) || wasCalledEarly(draft, call.target())) {
                     mention(waiting, List.of(call.target()));
                 } else if (call.target() == host) {
                     askDirectory(waiting, call);
@@ -493,6 +477,13 @@ final class Holdback {
             }
             case Draft.Offer _, Draft.Answer _, Draft.MakePromise _ -> {}
         }
+    }
+
+    /** Later calls on a handle that the first request itself has called follow that anyway. */
+    private boolean wasCalledEarly(Draft draft, Held target) {
+        return draft.once != null
+                && draft.isRepeat()
+                && earlyKeys.targetsOf(draft.once.key()).contains(target);
     }
 
     private void askDirectory(Waiting waiting, Draft.Call call) {
@@ -533,9 +524,6 @@ final class Holdback {
     private void follow(Waiting waiting, Topic topic) {
         for (Waiting earlier : ends.getOrDefault(topic, Set.of())) {
             follow(waiting, earlier);
-            if (topic == All.LOOKUPS || !(topic instanceof All)) {
-                earlier.laterSends.add(waiting);
-            }
         }
     }
 

@@ -53,11 +53,6 @@ final class WorkQueue {
         return null;
     }
 
-    /** Counts a draft that the loop has made, and puts in its place by itself. */
-    synchronized void count(Draft draft) {
-        unsavedBytes += draft.sizeBytes();
-    }
-
     /** Null while there is room for more sends. Otherwise it completes when a quarter of the limit is free. */
     @Nullable
     CompletableFuture<Void> room() {

@@ -4,7 +4,6 @@ import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.wire.session.OpenSum;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
@@ -16,6 +15,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.wire.session.OpenSum;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -219,7 +219,7 @@ class EarlyRequestsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theyFailIfTheyHoldUpAnAnswer(boolean dies) {
+    void anAnswerWaitsForThemHoweverLongThatTakes(boolean dies) {
         Desk desk = slowly("ann", Duration.ofMinutes(2));
         var _ = client.once("key", () -> desk.note(1));
         answerACall();
@@ -227,13 +227,59 @@ class EarlyRequestsTest extends ClientTestBase {
 
         Desk found = client.await(find("ann"));
         Promise<Integer> retry = client.once("key", () -> found.note(1));
-        Promise<Integer> later = found.note(2);
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
-        world.run(Duration.ofMinutes(2));
+        found.tell(2);
+        Promise<Integer> fresh = client.once("fresh", () -> found.note(3));
+        answerACall();
 
-        assertThat(client.await(found.notes())).containsExactly(1L);
-        assertThat(retry.get()).isOne();
-        assertFails(later::get, NOT_RUN, "KeyReused");
+        assertThat(client.await(retry)).isOne();
+        assertThat(client.await(fresh)).isEqualTo(3);
+        assertThat(client.await(found.notes())).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void soACrashAfterThatAnswerLosesNone() {
+        targetOfARetryWhoseFirstWaits().tell(2);
+        answerACall();
+        client = process.restart();
+        world.run(A_WHILE);
+
+        assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aRetryHoldsNothingBackOnTheHandlesThatTheFirstHasCalled() {
+        Desk found = client.await(find("ann"));
+        Deferred<Desk> own = client.newPromise();
+        Supplier<Promise<Integer>> attempt = () -> client.once("key", () -> {
+            found.tell(1);
+            return own.promise().as(Desk.class).note(2);
+        });
+        var _ = attempt.get();
+        answerACall();
+
+        Promise<Integer> retry = attempt.get();
+        own.promise().as(Desk.class).tell(3);
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), A_WHILE);
+        own.resolver().resolve(found);
+
+        assertThat(client.await(retry, A_WHILE)).isEqualTo(2);
+        assertThat(client.await(found.notes())).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it cannot be told from a slow promise", withExceptions = AssertionError.class)
+    void anAnswerThatTheFirstNeedsDoesNotWaitForEverBehindItsRetry() {
+        Desk found = client.await(find("bob"));
+        Deferred<HeldAnswersTest.Picker> picker = client.newPromise();
+        Desk payee = picker.promise().as(HeldAnswersTest.Picker.class).pick();
+        var _ = client.once("key", () -> payee.note(1));
+        answerACall();
+
+        picker.resolver().resolve(client.export(HeldAnswersTest.Picker.class, () -> find("bob")));
+        var _ = client.once("key", () -> found.note(1));
+        Promise<Integer> later = found.note(2);
+
+        assertThat(world.runUntil(later::isSettled, Duration.ofMinutes(3))).isTrue();
     }
 
     @Test
@@ -253,52 +299,38 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void aCallBehindAWaitForRoomFailsToo() {
+    void soDoesACallBehindAWaitForRoom() {
         Desk found = targetOfARetryWhoseFirstWaits();
         var room = client.room(found);
-        Promise<Integer> later = found.note(2);
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
-        world.run(Duration.ofMinutes(2));
+        found.tell(2);
+        answerACall();
 
-        assertThat(client.await(found.notes())).containsExactly(1L);
-        assertFails(later::get, NOT_RUN, "KeyReused");
+        assertThat(client.await(found.notes())).containsExactly(1L, 2L);
         assertSucceeds(room);
     }
 
     @Test
-    void aCallAfterThoseHaveFailedDoesNotOvertakeTheFirst() {
+    void soDoesOneThatIsSentAfterAnAnswerHasWaitedForAMinute() {
         Desk found = targetOfARetryWhoseFirstWaits();
         found.tell(2);
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        var _ = client.export(Desk.Listener.class, Promise::of).hear(1);
+        world.run(Duration.ofSeconds(65));
         found.tell(3);
-        world.run(Duration.ofMinutes(2));
 
-        assertThat(client.await(found.notes())).startsWith(1L);
+        assertThat(client.await(found.notes())).containsExactly(1L, 2L, 3L);
     }
 
     @Test
-    void norDoesACallOnAPromiseWhoseDecisionWasBehindIt() {
+    void soDoCallsOnAPromiseWhoseDecisionIsBehindTheRetry() {
         Desk found = targetOfARetryWhoseFirstWaits();
         Deferred<Desk> own = client.newPromise();
-        own.resolver().resolve(found);
         own.promise().as(Desk.class).tell(2);
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
-        world.run(Duration.ofMinutes(2));
-
-        assertThat(client.await(found.notes())).startsWith(1L);
-    }
-
-    @Test
-    void norDoesOneThatWasSentBeforeThatDecision() {
-        Desk found = targetOfARetryWhoseFirstWaits();
-        Deferred<Desk> own = client.newPromise();
-        Promise<Integer> noted = own.promise().as(Desk.class).note(2);
         own.resolver().resolve(found);
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1), Duration.ofSeconds(65));
+        own.promise().as(Desk.class).tell(3);
+        answerACall();
         world.run(Duration.ofMinutes(2));
 
-        assertThat(client.await(found.notes())).containsExactly(1L);
-        assertFails(noted::get, NOT_RUN, "KeyReused");
+        assertThat(client.await(found.notes())).containsExactly(1L, 2L, 3L);
     }
 
     @Test
@@ -329,9 +361,20 @@ class EarlyRequestsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCallIsNotConfirmedBeforeTheDecisionOfItsArgumentIsSaved(boolean isOfStage) {
+    void aKeyedCallIsNotConfirmedBeforeTheDecisionOfItsArgumentIsSaved(boolean isOfStage) {
+        assertKeepsItsArgument(isOfStage, call -> client.once("key", call));
+    }
+
+    @Test
+    @ExpectedToFail(value = "what holds the decision up may need that call", withExceptions = AssertionError.class)
+    void norIsAPlainCall() {
+        assertKeepsItsArgument(false, Supplier::get);
+    }
+
+    private void assertKeepsItsArgument(boolean isOfStage, Function<Supplier<Promise<?>>, Promise<?>> send) {
         Desk holder = client.await(find("bob").another());
-        Promise<?> kept = holder.setNext(decided(isOfStage, true));
+        Desk next = decided(isOfStage, true);
+        Promise<?> kept = send.apply(() -> holder.setNext(next));
         client.await(kept, Duration.ofMinutes(1));
         client.await(find("bob").setNext(holder));
         client = process.restart();
@@ -370,7 +413,8 @@ class EarlyRequestsTest extends ClientTestBase {
     void aRetryGetsItsResultThoughTheFirstHadVeryManyPromises() {
         Counter counter = client.await(client.create("counter", Counter.class, Blueprint.of(Counting.class)));
         Desk slow = slowly("ann");
-        var desks = Set.of(upTo(OpenSum.MOST_TERMS + 1).stream().map(_ -> slow.another()).toList());
+        var desks = Set.of(
+                upTo(OpenSum.MOST_TERMS + 1).stream().map(_ -> slow.another()).toList());
         Promise<Integer> first = client.once("key", () -> counter.count(desks));
         answerACall();
         client.await(first);
