@@ -7,7 +7,7 @@
 | When are files read again? | On a signal or a command | Not built. Tools that renew certificates only write files. |
 | | When their dates change, or the file system says so | Not built. Copies can keep dates, and mounted secrets change by swapping a link. |
 | | **Compare their text every second** | Chosen. It is three small reads, off the loops. A client has no such thread, and compares before it dials. |
-| Files that do not fit together | **Keep the last good set, and show why in `status`** | A certificate and its key never change at the same instant. It is [work for an operator](bugs/renewal-with-an-unusable-key.md), since that node could not restart. |
+| Files that do not fit together | **Keep the last good set, and show why in `status`** | A certificate and its key never change at the same instant. It counts as a problem, since that node could not restart. |
 | Open connections | Keep them all | A stolen key would go on working after its authority was dropped. |
 | | Close them at every change | Each routine renewal would cause elections. |
 | | **Close those that a dropped authority vouched for** | Chosen. |

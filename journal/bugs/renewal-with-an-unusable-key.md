@@ -8,8 +8,4 @@ Found by: an independent test of access, by a model, on real nodes.
 
 **Fix.** Loading them tries a handshake in memory, at a start and at each renewal. If that fails, the node keeps the old ones.
 
-`status` then said "degraded", and `--wait` waited in vain, though the node served with a valid certificate. The refusal is now work for an operator, like a parked turn: it is always printed, and the exit code is 3 only without `--wait`.
-
-**Cost.** `status --wait` no longer stops a rolling restart before a node whose files are wrong, and that node then does not start. So the manual's loop runs `node --check` first.
-
-**Tests.** `RotationTest.aRenewalWithAKey*` and `OneNodeIT.aRefusedRenewal*`.
+**Test.** `RotationTest.aRenewalWithAKey*`.

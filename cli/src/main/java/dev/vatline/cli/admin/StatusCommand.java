@@ -75,7 +75,7 @@ public final class StatusCommand implements Callable<Integer> {
             names = "--wait",
             paramLabel = "SECONDS",
             description =
-                    "First wait up to this long for the nodes to be in order. Parked turns, failures and refused certificate files then leave the exit code 0.")
+                    "First wait up to this long for the nodes to be in order. Parked turns and failures then leave the exit code 0.")
     private long waitSeconds;
 
     @Option(names = "--all", description = "Show every row, however large the cluster is.")

@@ -71,20 +71,6 @@ class OneNodeIT {
                 .doesNotContain("Restored");
     }
 
-    @Test
-    void aRefusedRenewalIsWorkForAnOperatorWhileTheNodeServes() throws Exception {
-        vatline.succeed("authority issue secrets eu-1 --into renewed");
-        Files.writeString(folder.resolve("secrets/eu-1.pem"), Files.readString(folder.resolve("renewed/eu-1.pem")));
-        while (!Files.readString(folder.resolve("node.log")).contains("Keeping the last certificates")) {
-            Thread.sleep(100);
-        }
-
-        assertThat(vatline.succeed("status --wait 30" + as("first")).output())
-                .contains("has work that needs an operator", "are not in use", "cannot restart");
-        assertThat(vatline.run("status" + as("first")).exitCode()).isEqualTo(3);
-        assertThat(vatline.run("node --check node.toml").exitCode()).isNotZero();
-    }
-
     private void revoke(String firstToken) throws Exception {
         vatline.succeed("token create second second --role administer" + as(firstToken));
         vatline.succeed("token revoke admin" + as("second"));

@@ -20,6 +20,11 @@ final class CertificateWarnings {
 
     static List<String> problems(AdminReply.Reports reports) {
         List<String> problems = new ArrayList<>(expiries(reports, CertificateExpiry::hasPassed));
+        problems.addAll(lines(
+                reports,
+                usage -> Stream.of(usage.trust().problem())
+                        .filter(problem -> !problem.isEmpty())
+                        .map(problem -> "the certificate files have changed, and are not in use: " + problem)));
         Set<List<String>> inUse = new LinkedHashSet<>();
         reports.nodes().forEach(node -> inUse.add(node.vitals().usage().trust().vouching()));
         problems.addAll(lines(
@@ -30,16 +35,6 @@ final class CertificateWarnings {
                         .map(vouching -> "the authority's file lacks " + vouching.getFirst()
                                 + ", so nodes with its certificates cannot connect again")));
         return problems;
-    }
-
-    /** Such a node serves with its old files, and waiting mends nothing. */
-    static List<String> refusals(AdminReply.Reports reports) {
-        return lines(
-                reports,
-                usage -> Stream.of(usage.trust().problem())
-                        .filter(problem -> !problem.isEmpty())
-                        .map(problem -> "the certificate files have changed, and are not in use. The node keeps"
-                                + " its old ones, but cannot restart until this is mended: " + problem));
     }
 
     static List<String> notices(AdminReply.Reports reports) {

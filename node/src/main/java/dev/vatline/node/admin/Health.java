@@ -146,7 +146,7 @@ public final class Health {
                 .count();
     }
 
-    /** The work that is left for an operator, in words. Time does not mend it, and nodes may be stopped. */
+    /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
     public List<String> waitingWork() {
         return waitingWork(
                 total(Census::parkedTurns),
@@ -178,7 +178,6 @@ public final class Health {
             work.add(caveat + "failures that nobody observed: %d. See `vatline failures`".formatted(failures));
         }
         unanswered(Unanswered::isStuck).forEach(work::add);
-        work.addAll(CertificateWarnings.refusals(reports));
         return work;
     }
 
