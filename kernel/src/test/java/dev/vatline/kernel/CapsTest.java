@@ -146,6 +146,44 @@ class CapsTest {
         assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
     }
 
+    /** A turn's own fields are saved before its rows, its steps and the objects that it made. */
+    @ParameterizedTest
+    @ValueSource(strings = {"row", "step", "child"})
+    void itStaysBrokenIfOneTurnMovesItOutOfItsField(String where) {
+        long object = refuseASendToItself("field");
+        script.on("shift", play -> {
+            play.act(new Act.Save(play.self(), value("")));
+            switch (where) {
+                case "row" -> play.act(new Act.Put(play.self(), new byte[] {1}, value("", play.self())));
+                case "step" -> play.await(play.argument(0), value("woken", play.self()));
+                default -> {
+                    long child = play.makeObject();
+                    play.act(new Act.Save(child, value("", play.self())));
+                    play.returns(child);
+                }
+            }
+        });
+        client.ask(object, "shift", later.promise());
+        script.settle();
+        assertThat(errorOf(client.ask(object, "again"))).isEqualTo("ConnectionCut");
+        assertThat(script.seen).doesNotContain("late");
+
+        client.ask(object, "renew");
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+        client.resolve(later, sink);
+    }
+
+    @Test
+    void itIsPassedOnAsBrokenByTheTurnThatLetsGoOfIt() {
+        long object = refuseASendToItself("field");
+        script.on("give", play -> {
+            play.act(new Act.Save(play.self(), value("")));
+            play.returns(play.self());
+        });
+        assertThat(errorOf(client.ask(object, "give"))).isEqualTo("ConnectionCut");
+        assertThat(client.ask(object, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
     @Test
     void anObjectThatNeverSavedItselfIsWhole() {
         assertThat(client.ask(refuseASendToItself("forget"), "again")).isEqualTo(Outcome.Data.NOTHING);

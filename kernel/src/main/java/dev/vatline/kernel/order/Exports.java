@@ -71,12 +71,10 @@ public final class Exports {
         }
     }
 
-    /** Follows each change to an object's fields. One that lets go of itself is whole when it next has itself. */
-    public void noteState(long object, @Nullable Value before, Value after) {
+    /** Whether a change to an object's fields takes away the mention for which {@link #breakForOwner} has kept a break. */
+    public boolean dropsBrokenSelf(long object, @Nullable Value before, Value after) {
         Export export = mentions(before, object) && !mentions(after, object) ? exports.peek(object, 0) : null;
-        if (export != null && export.cutForOwner != null && !export.rows.mayMentionOwner()) {
-            Objects.requireNonNull(exports.edit(object, 0)).cutForOwner = null;
-        }
+        return export != null && export.cutForOwner != null && !export.rows.mayMentionOwner();
     }
 
     /** A host or a session has no record, so the worst is assumed. */

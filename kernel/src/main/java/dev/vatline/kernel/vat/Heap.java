@@ -61,7 +61,10 @@ public final class Heap {
         store.noteBytes(state.sizeBytes());
         Value before = states.put(vat, object, state);
         clists.replace(vat, object, before, state);
-        exports.noteState(object, before, state);
+        if (exports.dropsBrokenSelf(object, before, state)) {
+            // The turn may yet save or return it. A new entry takes the break, and retires with it if nothing does.
+            clists.use(vat, object);
+        }
     }
 
     public void removeState(long vat, long object) {
