@@ -30,8 +30,13 @@ final class Caller {
     /** Whether it is sending a worker's exchange that reports nothing. */
     boolean isHeartbeat;
 
-    /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
-    Outcome.@Nullable Failure refusal;
+    /** How often it has asked whether its requests were saved, and been told. The loop owns these. */
+    long barriersAsked;
+
+    long barriersPassed;
+
+    /** For each of those questions, by its number: the first refusal among the requests since the one before. */
+    final Map<Long, Outcome.Failure> refusals = new HashMap<>();
 
     /** Whether one of those had no result to fail. */
     boolean hasLostSend;

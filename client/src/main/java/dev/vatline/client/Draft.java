@@ -66,6 +66,9 @@ final class Draft implements Work {
     /** Whether it has had to wait in the {@link Holdback}. The loop owns this and the next. */
     boolean isHeld;
 
+    /** The number of its caller's next {@link Work.Barrier}. The loop owns this. */
+    long barrier;
+
     /** Why it must not be sent. */
     Outcome.@Nullable Failure refusal;
 

@@ -156,6 +156,7 @@ final class Holdback {
         if (work instanceof Draft draft && draft.isAnswer()) {
             offer(new Work.AfterSends(() -> {}, draft.steps.getFirst().mentions()), nowMillis);
         }
+        RefusedRequests.number(work);
         long answer = given.note(work);
         var arrival = new Arrival(++arrivals, nowMillis, maySendEarly ? answer : Answers.NEVER);
         if (work instanceof Work.AfterSends || answer != Answers.NEVER) {

@@ -16,6 +16,7 @@ import dev.vatline.values.References;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +158,28 @@ class CloseTest {
 
         ClientTestBase.assertFails(client::awaitSaved, Failure.Certainty.UNKNOWN, "NotSaved");
         client.awaitSaved();
+        client.close();
+    }
+
+    @Test
+    void eachOfSeveralOpenSavedsAnswersForTheRequestsBeforeIt() {
+        Client client = world.client("east");
+        Desk desk = ClientTestBase.desk(client, "desk", 1);
+        Desk other = ClientTestBase.desk(client, "other", 1);
+        var code = other.pending();
+        var _ = client.once("key", () -> client.lookup("other", Desk.class).echo(code));
+        world.after(Duration.ofSeconds(20), () -> client.release(other.decide(7)));
+        var first = client.saved();
+        tellTooMuch(desk);
+        var second = client.saved();
+        tellTooMuch(desk);
+        var third = client.saved();
+        var fourth = client.saved();
+        world.runUntil(fourth::isDone);
+
+        assertThat(List.of(first, second, third, fourth))
+                .map(CompletableFuture::isCompletedExceptionally)
+                .containsExactly(false, true, true, false);
         client.close();
     }
 
