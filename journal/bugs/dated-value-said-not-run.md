@@ -8,8 +8,8 @@
 
 **Cost.** Another request with such a promise gets `UNKNOWN` too, where it got `NOT_RUN`.
 
-**What is left.** A session does not parse values. If it finishes an [early request](../early-requests.md) for a client that has died, the notes count, and the retry gets `UNKNOWN`. A client of 0.4.0 still counts them.
+**What is left.** A session does not parse values. If it finishes an [early request](../early-requests.md) for a client that has died, the notes count, and the retry gets `UNKNOWN`. A client of 0.4.0 still counts them, so if its request passes a promised value, the session makes a difference `UNKNOWN`.
 
-**Tests.** `PromisedValuesTest`.
+**Tests.** `PromisedValuesTest` and `RulesTest.anEarlierClientsRetry*`.
 
 Found by: an independent test of the clients, by a model.

@@ -194,6 +194,27 @@ class RulesTest {
         assertThat(script.seen).isEmpty();
     }
 
+    /** A client of 0.4.0 hashes the dates after a promise's value, which are new on each attempt. */
+    @Test
+    void anEarlierClientsRetryWithAPromisedValueIsNotCalledAnother() {
+        long reply = client.call(bob, MESSAGE);
+        client.await(reply);
+
+        assertThat(once("promised", 1, reply)).isNull();
+        assertThat(once("promised", 2, reply).certainty()).isEqualTo(Outcome.Certainty.UNKNOWN);
+        assertThat(once("promised", 1, reply)).isNull();
+        assertThat(once("plain", 1, ann)).isNull();
+        assertThat(once("plain", 2, bob).certainty()).isEqualTo(Outcome.Certainty.NOT_RUN);
+    }
+
+    private Outcome.Failure once(String key, long hash, long argument) {
+        long result = client.line.fresh(Names.Kind.PROMISE);
+        return client.refusal(
+                new FromClient.Once(key, result, new Fingerprint(hash, 0, true)),
+                new Act.Send(ann, value("hello", argument), result),
+                new Act.Keep(result));
+    }
+
     @Test
     void onlyAClientsCallOnAHostCarriesItsGrant() {
         List<Boolean> granted = new ArrayList<>();
