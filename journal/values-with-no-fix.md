@@ -30,7 +30,6 @@ A turn gets `[5]` twice, changes the first copy, and puts a new collection.
 |---|---|---|---|
 | Takes 5 | `[5, 6]` | Only read the head with `poll`, and must run. | Meant to release that hold, and must fail. |
 | Adds 30 | `[6]`, with none of the row's items | Computed it from the changed copy. | Computed it from the other, and has lost 30. |
-| Adds 30 | `[5, 6]`, where every copy has the same object for 5 | Kept the head of the changed copy. | Kept that of the other, and has lost 30. |
 | Adds 30 | `[30]` | Kept the newest of the changed copy. | Computed another 30 from the other, and has lost one. |
 
 They run, unless the row's record has a constructor. One that copies also hides an ordinary lost update, so there they fail. Where [items show which copy was used](bugs/items-show-which-copy-was-put.md), they decide.

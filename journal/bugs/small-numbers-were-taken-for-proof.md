@@ -1,14 +1,14 @@
 # Small numbers were taken to show which copy was put
 
-Found by: an independent test of [the check of items](items-show-which-copy-was-put.md) (by a model).
+Found by: an independent test of [the check of items](items-show-which-copy-was-put.md).
 
 **How it showed.** A turn added to what `get` returned, and had `update` save the first few of that. It ran for the row `[900, 800, 700]`, and failed with `UnsavedChange` for `[9, 8, 7]`.
 
 **Cause.** The JDK has one object for each small number. An item that every copy had was taken to come from the one that `update` gave.
 
-**Fix.** Such an item shows nothing. So an addition to a second copy of a row of small numbers goes unnoticed again, as in 0.4.0, if what is put is like neither copy.
+**Still open.** Letting such an item show nothing was built, and undone. An addition to a second copy of a row of small numbers was then lost in silence again, which is worse.
 
 If what is put equals the unchanged copy, an older rule still fails the turn. On `[9, 8, 7]`, one turn adds 1 to a copy and puts its first three. Another adds 1 to a copy, and puts a `List.copyOf` of the other, which loses the 1.
 The runtime sees the same objects in both, and a needless refusal is the lesser harm.
 
-**Tests.** `UnsavedChangesTest.aPartOfAChangedCopy*` and `theSameObjectsFail*`. `evenIfItsNumbersAreSmall` and `aChangeToASecondCopy*LikeNeither` are expected to fail.
+**Tests.** `UnsavedChangesTest.aPartOfAChangedCopy*` and `theSameObjectsFail*`. `evenIfItsNumbersAreSmall` and `evenIfThatPartHas*` are expected to fail.

@@ -94,7 +94,9 @@ final class EarlierCopies {
                 }
             }
         }
-        origins.withLostItems().stream().filter(wasReturned).forEach(each -> outdated.putIfAbsent(each.object(), each));
+        origins.withLostItems(updated).stream()
+                .filter(wasReturned)
+                .forEach(each -> outdated.putIfAbsent(each.object(), each));
         if (isPutBack) {
             put.containers().forEach(each -> spent.remove(each.object()));
             spent.forEach(outdated::putIfAbsent);

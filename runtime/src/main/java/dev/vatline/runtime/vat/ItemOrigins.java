@@ -37,11 +37,15 @@ final class ItemOrigins {
         return places > 0
                 && IntStream.range(0, places)
                         .filter(place -> copy.containers().get(place).hasChanged())
-                        .allMatch(place -> sourcesAt(place).equals(Set.of(copy)));
+                        .allMatch(place -> sourcesAt(place, null).equals(Set.of(copy)));
     }
 
-    /** The collections that have gained an item which is not put, while another copy's items are. */
-    List<Container> withLostItems() {
+    /**
+     * The collections that have gained an item which is not put, while another copy's items are.
+     *
+     * @param updated the copy that the table gave to a function, if any
+     */
+    List<Container> withLostItems(@Nullable Object updated) {
         List<Container> found = new ArrayList<>(0);
         Set<@Nullable Object> saved = null;
         for (int place = 0; place < places; place++) {
@@ -51,7 +55,7 @@ final class ItemOrigins {
                 if (copy.value() == put.value() || !container.hasChanged()) {
                     continue;
                 }
-                sources = sources == null ? sourcesAt(place) : sources;
+                sources = sources == null ? sourcesAt(place, updated) : sources;
                 if (!sources.isEmpty() && !sources.contains(copy)) {
                     saved = saved == null ? withPutItems(new HashSet<>()) : saved;
                     if (!saved.containsAll(container.gained())) {
@@ -63,8 +67,8 @@ final class ItemOrigins {
         return found;
     }
 
-    /** The copies that alone had some item that is put. An item that they share shows nothing. */
-    private Set<Contents> sourcesAt(int place) {
+    /** The copies that alone had some item that is put. If there are none, an item that they share is taken to be the updated one's. */
+    private Set<Contents> sourcesAt(int place, @Nullable Object updated) {
         Set<@Nullable Object> items =
                 putItems == null ? withPutItems(Collections.newSetFromMap(new IdentityHashMap<>())) : putItems;
         putItems = items;
@@ -77,7 +81,9 @@ final class ItemOrigins {
             }
         }
         Set<Contents> sources = new HashSet<>(owners.values());
-        sources.remove(Contents.NONE);
+        if (sources.remove(Contents.NONE) && sources.isEmpty()) {
+            copies.stream().filter(copy -> copy.value() == updated).forEach(sources::add);
+        }
         return sources;
     }
 

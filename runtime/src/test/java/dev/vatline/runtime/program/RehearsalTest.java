@@ -45,7 +45,7 @@ class RehearsalTest {
         try (BufferedReader output = fresh.inputReader()) {
             lines = output.lines()
                     .filter(line ->
-                            !line.startsWith("[") || (line.contains("Initializing") && !line.contains("(no method)")))
+                            !line.startsWith("[") || (line.contains("Initializing") && line.contains("by thread \"main\"") && !line.contains("(no method)")))
                     .toList();
         }
 

@@ -135,7 +135,6 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
     void aChangeToASecondCopyFailsTheTurnIfWhatIsPutIsLikeNeither() {
         assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
                 .startsWith("failed: UnsavedChange");
@@ -147,9 +146,18 @@ class UnsavedChangesTest {
                 .startsWith("failed: UnsavedChange");
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {9, 900})
-    void aPartOfAChangedCopyMayBePutWhateverItsNumbers(long first) {
+    @Test
+    void aPartOfAChangedCopyMayBePut() {
+        assertAPartIsPut(900);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
+    void evenIfThatPartHasOnlySmallNumbers() {
+        assertAPartIsPut(9);
+    }
+
+    private static void assertAPartIsPut(long first) {
         assertThat(runOnNumbers(
                         first, "var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 2)));"))
                 .isEqualTo(List.of(first, first - 1).toString());
