@@ -34,6 +34,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
+| [Values with no fix](values-with-no-fix.md) | Programs that a turn cannot tell apart |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
 | [Standing in](standing-in.md) | A surviving kernel answers for the vats that a lost one made |
 | [Rescuing vats](rescuing-vats.md) | An attempt to save the untouched vats of a kernel that has lost history, and why it was undone |

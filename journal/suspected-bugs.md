@@ -6,14 +6,15 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Services | A lane takes no receipt for a call whose queue is at hand. If that call has thousands of references in its promises' values, it may wait at the gate for memory. If the service then moves, and its last kernel is lost with the call, a later one could run without it. |
+| `override` | Once, overriding a wiped kernel with one replica, which others remembered, exited with 0. `status` said that it served, and `abandon` refused, but it stopped at the next request. |
 
 ## Could stop, wait or leak
 
 | Where | What |
 |---|---|
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
-| `abandon` | The frames that are under way between survivors are in the command's heap, so millions that wait behind lost ones may not fit. |
+| `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
+| Keys | On new nodes, a client of 0.4.0 got `KeyReused` as `UNKNOWN`, and not `NOT_RUN`, for a different request. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
 | Sessions | In one run with keys and `abandon`, a vat had one object too many at rest. In one with cuts, an operator's client ended for no known cause. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |

@@ -12,6 +12,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A backup by the last release's command could not be restored](old-commands-backup-could-not-be-restored.md)
 - [A batch of updates no longer fitted in a turn](batch-of-updates-no-longer-fitted.md)
 - [A blueprint's argument reached the wrong constructor](wrong-constructor.md)
+- [A broken reference to itself mended as it left its field](broken-self-mended-as-it-left-its-field.md)
 - [A call between two healthy regions can wait for one that is cut off](waits-for-a-region-that-is-cut-off.md)
 - [A call from before the raise got a new id after a restore](call-from-before-the-raise-changed-its-id.md)
 - [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
@@ -19,6 +20,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A call overtook earlier ones on a promise that `abandon` had broken](promise-broken-for-one-holder.md)
 - [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [A call overtook the resolution that it came through, just after its object had been paced](call-ahead-of-a-resolution-after-pacing.md)
+- [A call passed the decision of a promise that it used](call-passed-the-decision-of-its-promise.md)
 - [A call site that an overflow broke failed turns until a restart](a-broken-call-site-stayed-broken.md)
 - [A call that a published object had run was reported as `NOT_RUN`](redelivered-call-said-not-run.md)
 - [A call that got a 204 with a framing header was posted for ever](empty-reply-was-posted-for-ever.md)
@@ -105,17 +107,20 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A killed compaction could keep a disk full](killed-compaction-kept-a-disk-full.md)
 - [A killed node's trial of its folder wrote on](a-killed-nodes-trial-wrote-on.md)
 - [A lane renewed its way past its own lost calls](a-lane-renewed-past-its-lost-calls.md)
+- [A lane skipped a call that had waited for memory](a-lane-skipped-a-call-that-waited-for-memory.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A large value never crossed a slow link](slow-link-looks-dead.md)
 - [A later request took the key](later-request-took-the-key.md)
 - [A leader whose disk hung stopped a kernel that had two sound replicas](leaders-hung-disk-stopped-a-kernel.md)
 - [A line that had waited at the gate for two seconds then moved many times slower](old-line-at-the-gate-moved-slowly.md)
 - [A list that a field shared with a record came back as two](constructor-split-a-shared-list.md)
+- [A listed failure stays behind when its vat moves, and is lost with that kernel](failure-stays-behind-a-move.md)
 - [A local restore refused the backup of a spread cluster with a retired region](local-restore-after-a-retired-region.md)
 - [A lone keeper was cleared by a node on an empty folder](lone-keeper-trusted-an-empty-witness.md)
 - [A lone keeper was cleared by nodes that had been down](lone-keeper-trusted-stale-witnesses.md)
 - [A lone replica dropped confirmed calls when a power cut damaged its last write](lone-replica-dropped-a-damaged-write.md)
 - [A lookup passed the creation that caused it](lookup-passed-its-create.md)
+- [A loop in a constructor had harmless upgrades refused](loop-in-a-constructor-refused-upgrades.md)
 - [A loop that forwarded resolvers across kernels took quadratic time](probes-trailed-a-loop.md)
 - [A loop that went round five or more kernels still failed with `PathTooLong`](long-paths-over-many-kernels.md)
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
@@ -166,7 +171,9 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A promise's recipient heard its outcome only after its giver's cut had healed](outcome-waited-for-its-giver.md)
 - [A quota went by a sample of rows, and left keys out](quota-went-by-a-sample.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](call-to-a-kernel-that-does-not-exist.md)
+- [A reader's mark escaped a turn's limit of memory](readers-mark-escaped-the-limit.md)
 - [A record from the web was silently changed by its constructor](web-record-is-rounded.md)
+- [A record that a constructor took as an `Object` was not migrated](constructors-argument-was-not-migrated.md)
 - [A record that a vat held as an `Object` was migrated as another](held-record-is-migrated-as-another.md)
 - [A record that a vat kept as an `Object` skipped its migration](record-in-plain-data-skips-its-migration.md)
 - [A record that replaced a sealed interface read a debit as a credit](sealed-case-skipped-a-migration.md)
@@ -176,6 +183,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A reference that a client was shown could break, though its object survived](a-previewed-reference-broke.md)
 - [A refused call vanished if its result was ignored](ignored-refusal-vanished.md)
 - [A refused call vanished if its result was let go at once](refusal-after-a-release.md)
+- [A region that restarted by wrong clocks fired its timers early](region-restarted-by-wrong-clocks.md)
 - [A region that was lost during `placement spread` could not be abandoned](loss-while-spreading.md)
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
 - [A release that was put off ended a reference that came after it](put-off-release-ended-a-new-reference.md)
@@ -192,6 +200,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A retry on a lane that a vat handed out was said not to have run](retry-on-a-given-lane-said-not-run.md)
 - [A reused key took a token's limits off its lookups](stand-in-dropped-a-grant.md)
 - [A revocation lapsed when its sender was revoked](revocation-lapsed-with-its-sender.md)
+- [A revoked first token could found a cluster, and came back with a restore](revoked-first-token-founded-a-cluster.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](revoked-tokens-worked-again.md)
 - [A ring of over 1,000 vats, each `beside` the next, waited for ever](long-ring-of-neighbours.md)
 - [A rollback dropped a component that an earlier release had removed](rollback-dropped-what-an-earlier-release-removed.md)
@@ -213,6 +222,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A slowed object took no call again after one of its steps had been parked](slowed-object-never-left-its-stall.md)
 - [A small packet or value filled a node's heap](small-input-fills-the-heap.md)
 - [A small saved call was refused because its promise settled while it waited](a-waiting-call-outgrew-its-frame.md)
+- [A snapshot sends a voter back to the gate](snapshot-sent-a-voter-to-the-gate.md)
 - [A stage that had completed could not be passed inside `together`](stage-in-a-block-is-released.md)
 - [A stage's large answer failed as `ResolverDropped`](large-stage-answer-dropped-its-resolver.md)
 - [A stalled checkpoint stopped a kernel](stalled-checkpoint-stopped-a-kernel.md)
@@ -233,8 +243,11 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A torn first checkpoint stopped a lone replica](torn-first-checkpoint.md)
 - [A trace was drawn as finished while one of its calls waited](trace-ended-while-its-call-rested.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
+- [A true retry failed if its first request was sent early](early-request-hid-an-own-object.md)
 - [A true retry of the second release's key for a set of alike items got `UNKNOWN`](old-key-of-alike-items-lost-its-result.md)
 - [A true retry was refused in some JVMs](true-retry-depended-on-the-jvm.md)
+- [A true retry with a decided promise was called another request](decided-promise-said-not-run.md)
+- [A true retry with a service's reply was called another request](dated-value-said-not-run.md)
 - [A turn counted twice after an override of the map](map-lost-the-aborted-batches.md)
 - [A turn failed if it held one collection as two types](shared-as-a-wider-type.md)
 - [A turn in which many steps awaited the same promises ended two nodes](many-steps-awaited-many-promises.md)
@@ -321,6 +334,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An idle Java client did not list a refused call whose result it had ignored](idle-client-hid-a-refusal.md)
 - [An interrupted `nodes drain` never retired its surplus kernels](interrupted-drain-retired-nothing.md)
 - [An interrupted `token revoke` could not be repeated](revocation-could-not-be-repeated.md)
+- [An item that was added to a second copy of a row was dropped](items-show-which-copy-was-put.md)
 - [An object that slept through a version got zero or null](sleeping-objects.md)
 - [An object that was passed before it was published did not outlive a later process](passed-before-published.md)
 - [An object took no call again, though nothing was parked](stalled-call-never-woken.md)
@@ -334,6 +348,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [An older process took a named session from a newer one](slow-start-took-a-session-back.md)
 - [An override answered "done", and the kernel stayed down](override-did-not-resume.md)
 - [An override split a kernel in two if the cut was recent](a-recent-cut-split-a-kernel.md)
+- [An override was refused because the survivor missed one question](override-refused-for-one-missed-question.md)
 - [An override went ahead though the missing node could be reached](override-ignored-who-reached-a-node.md)
 - [An overtaken move could not go back, or to a region that it was leaving](overtaken-moves.md)
 - [An upgrade skipped a nested migration, rounded saved values or left a new field at zero](upgrades-change-values.md)
@@ -361,6 +376,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Draining a queue that its row no longer had failed the turn](harmless-drain-was-refused.md)
 - [Dropped references past the first 1,024 waited for an unrelated cut to heal](put-off-drops-waited-for-a-cut.md)
 - [During an upgrade, one cut link froze the map](cut-link-froze-a-mixed-map.md)
+- [Eight refused deployments pushed a real one out of the audit log](flood-hid-a-deployment.md)
 - [Entries of the audit log were lost with their group](audit-entries-were-lost-with-their-group.md)
 - [Every three seconds, vats that used the time waited a round trip](time-lapsed-under-steady-use.md)
 - [Failures were listed nowhere after a WebSocket had closed](closed-socket-hid-failures.md)
@@ -371,7 +387,9 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Founders that all started on empty folders founded a new, empty cluster](empty-folders-founded-a-new-cluster.md)
 - [Founders that could not write spares founded a new, empty cluster](founders-without-spares.md)
 - [Four things that still depended on an abandoned kernel](left-in-a-lost-kernel.md)
+- [Frames under way filled the heap of `abandon`](waiting-frames-filled-the-commands-heap.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](passed-result-overtook-its-field.md)
+- [Giving up a retry lost or reordered the calls behind it](call-overtook-after-a-retry-was-given-up.md)
 - [Heavy deliveries in several kernels filled the heap together](heavy-deliveries-filled-the-heap-together.md)
 - [Heavy turns in several kernels filled the heap together](heavy-turns-filled-the-heap-together.md)
 - [Held requests blocked the call that would have let them go](held-requests-blocked-their-decision.md)
@@ -388,10 +406,12 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Keyed POSTs counted against no connection](keyed-posts-were-not-counted.md)
 - [Keyed requests got wrong answers around `abandon`](keys-after-abandon.md)
 - [Keys expired and timers fired just after a machine had slept](stale-time-after-sleep.md)
+- [Keys that were made of identities all had one hash](keys-of-identities-collided.md)
 - [Linked queues, generic arrays and ranges came back as something else](queues-arrays-and-ranges-changed.md)
 - [Logs kept what nobody needed](logs-kept-what-nobody-needed.md)
 - [Loops that kept a result, forwarded a resolver or moved failed with `PathTooLong`](long-paths-of-unheld-promises.md)
 - [Many ignored calls that failed were counted as one](ignored-failures-counted-once.md)
+- [Matching a long text broke one of the JDK's classes](long-match-broke-a-jdk-class.md)
 - [Moving a vat with a million waits for room ended its source](a-move-read-every-wait-for-room.md)
 - [Moving a vat with many overdue timers ended every leader of its target](moves-of-many-overdue-timers.md)
 - [Names and vats came apart during `abandon`](directory-during-abandon.md)
@@ -408,12 +428,15 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One failed sync destroyed a lone replica](failed-manifest-sync.md)
 - [One frame at a gate stopped all retirement on its link](one-stuck-frame-stops-retirement.md)
 - [One huge POST failed its token's other POSTs](huge-post-ended-a-shared-session.md)
+- [One lost answer ended the search for cycles](lost-answer-ended-the-search-for-cycles.md)
 - [One node with a mistyped cluster name ended running clients](one-strange-node-ended-clients.md)
 - [One old disk lost commits while a kernel's members changed](gate-holes-during-moves.md)
 - [One override split a kernel in two](override-split-a-kernel.md)
 - [One region's wrong clocks moved another region's time](one-regions-clocks-moved-another.md)
+- [One silent call took all of a worker's places](one-silent-call-took-every-place.md)
 - [One slow call into cryptography hung every leader in turn](slow-cryptography-hung-nodes.md)
 - [One step discarded thousands of batches for a lost kernel](discarding-took-long-steps.md)
+- [One step took several pages of the gate, and hundreds of its frames](one-step-took-many-pages.md)
 - [One stranger's handshakes delayed every new connection](one-strangers-handshakes-delayed-everyone.md)
 - [One token could take every connection, so that nobody could revoke it](full-node-shuts-out-its-operator.md)
 - [One turn could hang or end leader after leader](a-turn-stopped-leader-after-leader.md)
@@ -430,20 +453,24 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
 - [Releasing an argument broke a call that was already queued](release-broke-a-queued-call.md)
+- [Repeating a finished `nodes drain` retired kernels that a later one had kept](repeated-drain-retired-kept-kernels.md)
 - [Results that were passed with `vats.promise` were never forgotten](passed-promises-cut-a-session.md)
 - [Results, streams and failed calls took a vat past its quota](quota-missed-kinds-of-data.md)
 - [Retirement stopped behind many stuck targets, or one relayed frame](many-stuck-targets.md)
 - [Retried failures ran out of order after a move](retries-out-of-order-after-move.md)
 - [Returning a failure as a reference undid the turn](failed-promise-as-a-reference.md)
+- [Revocations without the map left no administrator](denials-left-no-administrator.md)
 - [Revoking a name that was used again left its earlier secret](reused-name-kept-an-earlier-secret.md)
 - [RocksDB could be closed under a live iterator](cursor-outlived-rocksdb.md)
 - [Rows for objects whose maker was abandoned stayed for good](rows-of-objects-with-a-lost-maker.md)
 - [Saved calls behind a repeat waited for the next process](stand-in-waits-for-a-dead-reader.md)
 - [Single steps of a move or a merge ended leader after leader](long-steps-of-moves-and-merges.md)
+- [Small numbers were taken to show which copy was put](small-numbers-were-taken-for-proof.md)
 - [Some JDK calls escaped a turn's limits](jdk-calls-that-the-sweep-had-missed.md)
 - [Some moves neither ended nor failed](moves-that-never-ended.md)
 - [Some results of another version were still misjudged](results-that-stay-misjudged.md)
 - [Some views were saved as copies, and two harmless values were refused](views-that-look-like-owners.md)
+- [Stable texts and hashes used up a turn's memory](stable-texts-used-up-the-budget.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](stricter-checks-hit-old-programs.md)
 - [The audit log lacked `init` and `cycles --collect`](init-and-collection-were-not-audited.md)
 - [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
@@ -471,6 +498,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The upgrade check missed code that makes keys or sets fields](upgrade-check-missed-code.md)
 - [The values of settled promises were counted nowhere](settled-values-uncounted.md)
 - [Three kinds of change to a row's copy were confirmed and dropped](changes-to-copies-were-excused.md)
+- [Timers used up the reserve for failed calls](timers-used-up-the-reserve.md)
 - [Timers whose times had passed fired in the order in which they were set](overdue-timers-out-of-order.md)
 - [Turns on several threads could together fill the heap](turns-together-fill-the-heap.md)
 - [Two intact replicas of three can need an override](second-failure-needs-an-operator.md)
@@ -504,6 +532,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`abandon --forget-keys` left no entry in the audit log](forgetting-keys-was-not-audited.md)
 - [`abandon` broke survivors' promises for a vat that had left the lost kernel](a-vat-that-had-left-lost-its-answers.md)
 - [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
+- [`abandon` discarded an answer that a survivor still had](abandon-discarded-the-only-answer.md)
 - [`abandon` ended a survivor that had many calls at its gate](abandon-read-the-whole-gate.md)
 - [`abandon` ended a worker of a surviving service](abandon-ended-a-joining-worker.md)
 - [`abandon` failed for ever if the loss caught a surviving kernel's merge](abandon-during-a-merge.md)
@@ -519,6 +548,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`init` founded a second cluster on unmounted volumes](init-founded-a-cluster-twice.md)
 - [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
 - [`node --check` passed folders that the node refuses](check-passed-a-refused-folder.md)
+- [`nodes accept` took the old folder](accept-took-the-old-folder.md)
 - [`nodes replace` made a drain that `drain` refuses](replace-took-a-member.md)
 - [`nodes replace` stopped timers until the new node started](replacement-stopped-timers.md)
 - [`once` gave a request the result of another that differed in the client's own promise](own-promise-hid-another-request.md)
@@ -534,15 +564,18 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [`placement region` never ended after a region was lost, and could stop a kernel](gathering-after-a-lost-region.md)
 - [`saved()` completed although another thread's one-way send had been refused](saved-missed-another-thread.md)
 - [`saved()` completed for a request whose key had been used for another](saved-hid-a-reused-key.md)
+- [`saved()` succeeded after a request that was refused](saved-missed-a-refusal.md)
 - [`services set` did not reach a call that rested between attempts](policy-missed-resting-calls.md)
 - [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 - [`status` said healthy while a link was dead](status-misses-a-dead-link.md)
 - [`status` said healthy while a node was stopping](stopping-node-was-healthy.md)
+- [`status` said healthy while calls waited for one that an override had given up](status-hid-a-wait-for-a-skipped-call.md)
 - [`status` said that a replica had restarted when it had not](status-invented-a-restart.md)
 - [`succeeded()` read the value, and could answer wrongly](succeeded-read-the-value.md)
 - [`token create` deleted the secret of a token that it had made](unconfirmed-token-lost-its-secret.md)
 - [`token create` deleted the secret while it could not know whether the token was made](unanswered-token-lost-its-secret.md)
 - [`token list` gave an old list with no warning](old-token-list.md)
+- [`vatline services` listed nothing while one kernel was down](one-kernel-hid-every-service.md)
 - [`vats move` gave up on a move that was going well](long-handover-looked-stuck.md)
 - [`whenCut` never ran if its reference had been a promise, or its object had moved](wait-for-a-cut-lost-its-reference.md)
 - [`why` said that a client had a call which it had never been given](why-said-a-call-was-given.md)
