@@ -62,9 +62,6 @@ final class IdentityHiding implements CodeTransform {
 
     private final @Nullable MethodModel method;
 
-    /** See {@link KeyHashes}. */
-    private final boolean isHashOfAKey;
-
     IdentityHiding(Rewriter jar, ClassModel model) {
         this(jar, model, null);
     }
@@ -73,7 +70,6 @@ final class IdentityHiding implements CodeTransform {
         this.jar = jar;
         this.model = model;
         this.method = method;
-        isHashOfAKey = method != null && jar.isOwnLeaf(model) && KeyHashes.mayUseIdentities(model, method);
     }
 
     /** For the code of one of the class's methods. */
@@ -112,22 +108,14 @@ final class IdentityHiding implements CodeTransform {
         String hashing = HASHING.get(member);
         if (member.equals("java/util/Objects.toIdentityString")) {
             text("ofIdentity", out);
-        } else if (isHashOfAKey
-                && "ofAll".equals(hashing)
-                && isGeneral(call.typeSymbol().parameterType(0))) {
-            out.aload(0).invokestatic(HASHES, "ofAllIfAsked", MethodTypeDesc.of(CD_int, OBJECTS, CD_Object));
         } else if (isOfEveryObject(call, "toString", CD_String)
                 && (!isOfSuper || reachesObject(call, Author.OF_TEXT))) {
             text(isOfSuper ? "ofObject" : "ofReceiver", out);
         } else if (isOfEveryObject(call, "hashCode", CD_int)
                 && (!isOfSuper || reachesObject(call, Author.OF_HASH))
-                && (isOfSuper || !isHashOfAKey)
                 && !jar.mustHashAsTheJdk(model)) {
             out.invokestatic(HASHES, isOfSuper ? "ofIdentity" : "ofReceiver", MethodTypeDesc.of(CD_int, CD_Object));
-        } else if (hashing != null
-                && isGeneral(call.typeSymbol().parameterType(0))
-                && (hashing.equals("ofNested") || !isHashOfAKey)
-                && !jar.mustHashAsTheJdk(model)) {
+        } else if (hashing != null && isGeneral(call.typeSymbol().parameterType(0)) && !jar.mustHashAsTheJdk(model)) {
             out.invokestatic(HASHES, hashing, call.typeSymbol());
         } else if (((isOfEveryObject(call, "hashCode", CD_int) && !isOfSuper)
                         || "of".equals(hashing)

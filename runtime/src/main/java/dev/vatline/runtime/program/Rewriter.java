@@ -50,9 +50,6 @@ final class Rewriter {
 
     private final ClassHierarchyResolver hierarchy;
 
-    /** The program's own classes that none of them extends. */
-    private final Set<String> leaves;
-
     Rewriter(Map<String, ClassModel> models, Libraries libraries, boolean isTrusted) {
         this.isTrusted = isTrusted;
         this.libraries = libraries;
@@ -62,8 +59,6 @@ final class Rewriter {
                 hasCollections.put(AllowList.packageOf(name), true);
             }
         });
-        leaves = new HashSet<>(models.keySet());
-        outlines.values().forEach(outline -> leaves.remove(outline.parent()));
         ClassHierarchyResolver inJar = this::infoOf;
         // A library can mention an optional one that is absent, in code that never runs.
         hierarchy = inJar.orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()))
@@ -152,10 +147,6 @@ final class Rewriter {
                 || hasCollections.computeIfAbsent(
                         AllowList.packageOf(model.thisClass().asInternalName()),
                         name -> libraries.modelsIn(name).anyMatch(each -> isHashingCollection(each, Map.of())));
-    }
-
-    boolean isOwnLeaf(ClassModel model) {
-        return leaves.contains(model.thisClass().asInternalName());
     }
 
     /** One of the JDK's or the API's. */

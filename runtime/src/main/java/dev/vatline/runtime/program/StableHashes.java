@@ -52,12 +52,6 @@ public final class StableHashes {
         return whole == ASKED.get() ? ofIdentity(part) : System.identityHashCode(part);
     }
 
-    /** The same, in place of {@code Objects.hash} and {@code Arrays.hashCode}. */
-    @SuppressWarnings("ReferenceEquality")
-    public static int ofAllIfAsked(@Nullable Object @Nullable [] parts, Object whole) {
-        return whole == ASKED.get() ? ofAll(parts) : Arrays.hashCode(parts);
-    }
-
     /** In place of {@code value.hashCode()}. */
     public static int ofReceiver(Object value) {
         return of(Objects.requireNonNull(value));
