@@ -313,14 +313,19 @@ final class Holdback {
         countDown(refused);
     }
 
-    /**
-     * Whether a repeat is all that keeps later calls behind its key's first request. It is never given up, and neither are they:
-     * an answer that follows them would say that they were saved.
-     */
+    /** Such a repeat is not given up for an answer's sake, which would say that the calls behind it were saved. */
+    private boolean mayAwaitFirst(Draft repeat) {
+        return repeat.awaitsFirst
+                || (behindOwnAttempt.contains(repeat)
+                        && earlyKeys.mayHave(Objects.requireNonNull(repeat.once).key()));
+    }
+
+    /** Whether a repeat is all that keeps later calls behind its key's first request. */
     private boolean standsForFirst(Draft repeat) {
-        String key = Objects.requireNonNull(repeat.once).key();
-        return (repeat.awaitsFirst || (behindOwnAttempt.contains(repeat) && earlyKeys.mayHave(key)))
-                && !earlyKeys.targetsOf(key).containsAll(outsideTargets(repeat));
+        return mayAwaitFirst(repeat)
+                && !earlyKeys
+                        .targetsOf(Objects.requireNonNull(repeat.once).key())
+                        .containsAll(outsideTargets(repeat));
     }
 
     private static Set<Held> outsideTargets(Draft request) {
@@ -388,7 +393,7 @@ final class Holdback {
                     && draft.isRepeat()
                     && draft.refusal == null
                     && !unsettled(waiting.promises).isEmpty()
-                    && !standsForFirst(draft)) {
+                    && !mayAwaitFirst(draft)) {
                 draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
                 mustRearrange = true;
             }

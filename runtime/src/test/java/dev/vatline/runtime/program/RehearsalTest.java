@@ -44,8 +44,10 @@ class RehearsalTest {
         List<String> lines;
         try (BufferedReader output = fresh.inputReader()) {
             lines = output.lines()
-                    .filter(line ->
-                            !line.startsWith("[") || (line.contains("Initializing") && line.contains("by thread \"main\"") && !line.contains("(no method)")))
+                    .filter(line -> !line.startsWith("[")
+                            || (line.contains("Initializing")
+                                    && line.contains("by thread \"main\"")
+                                    && !line.contains("(no method)")))
                     .toList();
         }
 

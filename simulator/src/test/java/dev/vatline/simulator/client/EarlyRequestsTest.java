@@ -237,6 +237,18 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
+    void itAlsoWaitsForACallOnTheResultOfARetryWithTheSameHandles() {
+        Desk desk = slowly("ann", Duration.ofMinutes(2));
+        var _ = client.once("key", desk::another);
+        answerACall();
+
+        Promise<Integer> noted = client.once("key", desk::another).note(2);
+        answerACall();
+
+        assertSucceeds(noted);
+    }
+
+    @Test
     void soACrashAfterThatAnswerLosesNone() {
         targetOfARetryWhoseFirstWaits().tell(2);
         answerACall();
