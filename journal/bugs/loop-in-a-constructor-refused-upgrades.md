@@ -6,7 +6,7 @@ Found by: an independent comparison of upgrades with 0.4.0.
 
 **Cause.** The loop's fingerprint took in all code behind each method that returns a value, even if the loop ignores that.
 
-**Fix.** Such a method counts only if it can change a field that the loop reads, or takes or returns a collection.
+**Fix.** If it is the object's own, such a method counts only if it can change a field that the loop reads, or takes or returns a collection.
 
 **Cost.** None.
 

@@ -80,12 +80,13 @@ final class Slice {
         return code.fingerprint(renumbered(deciding), steering(deciding));
     }
 
-    /** A method whose result is thrown away can steer a statement only through a field or a collection. */
+    /** One of its own methods whose result is thrown away can steer a statement only through a field or a collection. */
     private List<Method> steering(List<Instruction> statement) {
         List<Instruction> used = new ArrayList<>();
         List<Instruction> ignored = new ArrayList<>();
         for (int i = 0; i < statement.size(); i++) {
             boolean isIgnored = statement.get(i) instanceof InvokeInstruction call
+ && code.ancestry(SourceLines.nameOf(type)).contains(call.owner().asInternalName())
                     && !call.type().stringValue().contains("Ljava/util/")
                     && !call.type().stringValue().contains("[")
                     && i + 1 < statement.size()

@@ -118,6 +118,23 @@ class ConstructorWorkTest {
     }
 
     @Test
+    void anotherItemThatAHelperObjectAddsIsNewWork() {
+        assertAHelpersItemIsNew("Plan usual() { names.add(\"fees\"); %s return this; }");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the object's own fields are followed", withExceptions = AssertionError.class)
+    void soItIsIfTheHelpersMethodIsVoid() {
+        assertAHelpersItemIsNew("void usual() { names.add(\"fees\"); %s }");
+    }
+
+    private static void assertAHelpersItemIsNew(String method) {
+        String loop = "var plan = new Plan(); plan.usual(); for (String each : plan.names) net();";
+        String plan = "static class Plan { final List<String> names = new ArrayList<>(); " + method + " }";
+        assertThat(new Versions(source(loop, plan.formatted(""))).upgrade(source(loop, plan.formatted("names.add(\"tax\");")))).hasSize(1);
+    }
+
+    @Test
     void aMigrationCanStartASecondTimerOrRepeatANewLoop() {
         String loop = "for (String each : List.of(\"EUR\", \"USD\")) net();";
         assertThat(new Versions(source(TIMER, "")).upgrade(source(TIMER + TIMER, MIGRATION.formatted(1, TIMER))))
