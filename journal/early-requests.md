@@ -43,10 +43,10 @@ The session cannot tell a lane from a vat, so a lookup's term has two values, an
 
 ## What is left
 
-None of these loses a request. Each has a test in `EarlyRequestsTest` that is expected to fail.
+Each has a test in `EarlyRequestsTest` that is expected to fail.
 
 - A retry gets `UNKNOWN` if the crash broke one of the early request's promises, since the first request has then run with a failure, and if they number over 1,000, or a lane is beyond the first six lookups.
-- A repeat can hold up an answer, through a plain call on its result or its unsettled target. Its promise may need that answer, so after a minute it gets `UNKNOWN`. If its first request still waits, [they all wait on](bugs/call-overtook-after-a-retry-was-given-up.md).
+- A repeat can hold up an answer, through a plain call behind it. Its promise, or its first request's, may need that answer. So after a minute [the answer passes](bugs/call-overtook-after-a-retry-was-given-up.md), and a crash then loses that call.
 - A repeat whose promise only its own skipped call would decide waits for ever. It looks like one whose promise an operator decides in an hour.
 
 ## Costs

@@ -6,6 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
+| Keys | In one process, a true retry of `once` may get `NOT_RUN` if its own object was published between the attempts. |
 | `override` | Once, overriding a wiped kernel with one replica, which others remembered, exited with 0. `status` said that it served, and `abandon` refused, but it stopped at the next request. |
 
 ## Could stop, wait or leak

@@ -6,8 +6,17 @@ Found by: reading the fix for an earlier overtaking, and two independent tests o
 
 **Cause.** The retry, held in the client, is all that keeps later calls behind the first request. A timeout stood in for that request's end.
 
-**Fix.** Nothing is given up while the first request waits. A retry holds back nothing on the handles that the first has called itself. A first fix kept the retry and failed only the calls, which still lost them.
+**Fix.** Nothing is given up. The client cannot tell a slow promise from one that needs the answer, so something must yield after a minute. All four choices were built, and an independent test broke each of the first three.
 
-**Cost.** The client's answers wait as long as the first request does. If that needs one of them, they wait until the client restarts. That is a known issue.
+| After a minute | What happened |
+|---|---|
+| The retry and the calls behind it fail | The bug above, with no fault. |
+| Only those calls fail | They were still lost, with no fault. |
+| All wait on | A published object's answer that the first request needed waited for ever, and again after each restart. |
+| **The answer passes** | Everything runs, in order, unless the client crashes first. 0.4.0 let it pass at once. |
 
-**Test.** `EarlyRequestsTest`, from `anAnswerWaitsForThem*` to `aWaitForRoomBehind*`.
+A retry also holds back nothing on the handles that its first request has called itself.
+
+**Cost.** That crash loses the calls, which is a known issue. A program whose retry needs an answer still pays the minute.
+
+**Test.** `EarlyRequestsTest`, from `theyAllRunInOrder*` to `aWaitForRoomBehind*`.

@@ -18,11 +18,6 @@ final class ClientFailures {
             "this keyed request was not sent: it waits for a promise whose decision passes its target or its result,"
                     + " and so must follow it");
 
-    static final Outcome.Failure REPEAT_HOLDS_ANSWER = unknown(
-            "KeyReused",
-            "this key was used, perhaps for this very request: the two cannot be compared before their promises settle,"
-                    + " and those may need an answer that it has held up for a minute");
-
     /** That process may have run the call before it could answer. */
     static final Outcome.Failure EXPORTER_ENDED =
             unknown("NoSuchObject", "the process that exported this object has ended");

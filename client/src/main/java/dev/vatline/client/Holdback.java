@@ -128,6 +128,9 @@ final class Holdback {
     /** The repeats whose first requests were last found waiting. */
     private final List<Draft> toAskAgain = new ArrayList<>();
 
+    /** What has held up an answer for a minute, behind a repeat whose promises may need that answer. */
+    private final Set<Draft> passedByAnswers = new HashSet<>();
+
     private long askAgainMillis;
 
     private final EarlyKeys earlyKeys;
@@ -256,6 +259,7 @@ final class Holdback {
                 }
                 if (!draft.isRepeat()
                         && !draft.isAnswer()
+                        && !passedByAnswers.contains(draft)
                         && !draft.steps.stream().allMatch(Draft.AwaitRoom.class::isInstance)) {
                     join(waiting, All.UNSAVED_SENDS);
                     // A decision that waits only for an answer's sake lets others pass, which those sends may need.
@@ -313,19 +317,11 @@ final class Holdback {
         countDown(refused);
     }
 
-    /** Such a repeat is not given up for an answer's sake, which would say that the calls behind it were saved. */
-    private boolean mayAwaitFirst(Draft repeat) {
-        return repeat.awaitsFirst
-                || (behindOwnAttempt.contains(repeat)
-                        && earlyKeys.mayHave(Objects.requireNonNull(repeat.once).key()));
-    }
-
     /** Whether a repeat is all that keeps later calls behind its key's first request. */
     private boolean standsForFirst(Draft repeat) {
-        return mayAwaitFirst(repeat)
-                && !earlyKeys
-                        .targetsOf(Objects.requireNonNull(repeat.once).key())
-                        .containsAll(outsideTargets(repeat));
+        String key = Objects.requireNonNull(repeat.once).key();
+        return (repeat.awaitsFirst || (behindOwnAttempt.contains(repeat) && earlyKeys.mayHave(key)))
+                && !earlyKeys.targetsOf(key).containsAll(outsideTargets(repeat));
     }
 
     private static Set<Held> outsideTargets(Draft request) {
@@ -352,7 +348,7 @@ final class Holdback {
 
     /**
      * The client cannot tell a slow promise from one that only held work would decide. So after a minute first requests are sent
-     * early, and the repeats that hold up an answer are refused. Returns whether there may be work to pass on.
+     * early, and an answer passes what waits behind a repeat. Returns whether there may be work to pass on.
      */
     boolean endLongWaits(long nowMillis) {
         if (!all.isEmpty() && all.getFirst().arrival.isLongAgo(nowMillis) && nowMillis >= nextWarningMillis) {
@@ -371,12 +367,12 @@ final class Holdback {
             mustAsk = true;
         }
         if (!answers.isEmpty() && answers.getFirst().arrival.isLongAgo(nowMillis)) {
-            refuseRepeatsAheadOfOldAnswers(nowMillis);
+            letOldAnswersPassRepeats(nowMillis);
         }
         return mustAsk || mustRearrange;
     }
 
-    private void refuseRepeatsAheadOfOldAnswers(long nowMillis) {
+    private void letOldAnswersPassRepeats(long nowMillis) {
         List<Waiting> overdue = new ArrayList<>();
         long firstAnswer = Answers.NEVER;
         for (Waiting waiting : all.reversed()) {
@@ -388,14 +384,14 @@ final class Holdback {
                 overdue.add(waiting);
             }
         }
-        for (Waiting waiting : ahead(overdue)) {
+        Set<Waiting> ahead = ahead(overdue);
+        Set<Waiting> behindRepeats = new HashSet<>();
+        for (Waiting waiting : all) {
             if (waiting.work instanceof Draft draft
-                    && draft.isRepeat()
-                    && draft.refusal == null
-                    && !unsettled(waiting.promises).isEmpty()
-                    && !mayAwaitFirst(draft)) {
-                draft.refusal = ClientFailures.REPEAT_HOLDS_ANSWER;
-                mustRearrange = true;
+                    && ahead.contains(waiting)
+                    && (draft.isRepeat() || behindRepeats.contains(waiting))) {
+                behindRepeats.addAll(waiting.followers);
+                mustRearrange |= passedByAnswers.add(draft);
             }
         }
     }
@@ -603,6 +599,9 @@ final class Holdback {
     }
 
     private void passOn(Work work) {
+        if (!passedByAnswers.isEmpty() && work instanceof Draft passed) {
+            passedByAnswers.remove(passed);
+        }
         if (work instanceof Work.Release(Held released)) {
             released.heldRelease = null;
         } else if (work instanceof Draft draft && draft.once != null) {

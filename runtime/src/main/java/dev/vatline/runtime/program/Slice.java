@@ -86,7 +86,8 @@ final class Slice {
         List<Instruction> ignored = new ArrayList<>();
         for (int i = 0; i < statement.size(); i++) {
             boolean isIgnored = statement.get(i) instanceof InvokeInstruction call
- && code.ancestry(SourceLines.nameOf(type)).contains(call.owner().asInternalName())
+                    && code.ancestry(SourceLines.nameOf(type))
+                            .contains(call.owner().asInternalName())
                     && !call.type().stringValue().contains("Ljava/util/")
                     && !call.type().stringValue().contains("[")
                     && i + 1 < statement.size()

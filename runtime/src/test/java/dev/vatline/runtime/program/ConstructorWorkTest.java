@@ -131,7 +131,9 @@ class ConstructorWorkTest {
     private static void assertAHelpersItemIsNew(String method) {
         String loop = "var plan = new Plan(); plan.usual(); for (String each : plan.names) net();";
         String plan = "static class Plan { final List<String> names = new ArrayList<>(); " + method + " }";
-        assertThat(new Versions(source(loop, plan.formatted(""))).upgrade(source(loop, plan.formatted("names.add(\"tax\");")))).hasSize(1);
+        assertThat(new Versions(source(loop, plan.formatted("")))
+                        .upgrade(source(loop, plan.formatted("names.add(\"tax\");"))))
+                .hasSize(1);
     }
 
     @Test

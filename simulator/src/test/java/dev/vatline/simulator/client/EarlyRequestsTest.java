@@ -161,7 +161,7 @@ class EarlyRequestsTest extends ClientTestBase {
     void aRepeatHoldsUpAnAnswerForAMinuteAtMost() {
         Desk retry = repeatWithACallOnItsResult();
 
-        assertFails(() -> client.await(retry, Duration.ofSeconds(65)), UNKNOWN, "KeyReused");
+        assertThat(client.await(retry.notes(), Duration.ofSeconds(65))).containsExactly(1L);
         answerACall();
     }
 
@@ -181,9 +181,6 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the answer must follow a call that needs the comparison",
-            withExceptions = AssertionError.class)
     void aRetryGetsItsResultThoughACallOnItHoldsUpTheAnswerThatItNeeds() {
         assertSucceeds(Promise.of(repeatWithACallOnItsResult()));
     }
@@ -219,7 +216,7 @@ class EarlyRequestsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void anAnswerWaitsForThemHoweverLongThatTakes(boolean dies) {
+    void theyAllRunInOrderThoughTheyHoldUpAnAnswer(boolean dies) {
         Desk desk = slowly("ann", Duration.ofMinutes(2));
         var _ = client.once("key", () -> desk.note(1));
         answerACall();
@@ -237,7 +234,7 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void itAlsoWaitsForACallOnTheResultOfARetryWithTheSameHandles() {
+    void soDoesACallOnTheResultOfARetryWithTheSameHandles() {
         Desk desk = slowly("ann", Duration.ofMinutes(2));
         var _ = client.once("key", desk::another);
         answerACall();
@@ -249,11 +246,14 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void soACrashAfterThatAnswerLosesNone() {
+    @ExpectedToFail(
+            value = "after a minute the answer passes them, since they may need it",
+            withExceptions = AssertionError.class)
+    void aCrashAfterThatAnswerLosesNone() {
         targetOfARetryWhoseFirstWaits().tell(2);
         answerACall();
         client = process.restart();
-        world.run(A_WHILE);
+        world.run(Duration.ofMinutes(2));
 
         assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
     }
@@ -279,8 +279,25 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "it cannot be told from a slow promise", withExceptions = AssertionError.class)
-    void anAnswerThatTheFirstNeedsDoesNotWaitForEverBehindItsRetry() {
+    void anAnswerThatTheFirstNeedsGetsPastItsRetry() {
+        Desk found = client.await(find("ann"));
+        Deferred<HeldAnswersTest.Picker> picker = client.newPromise();
+        Desk payee = picker.promise().as(HeldAnswersTest.Picker.class).pick().next();
+        operator.await(bob.setNext(ann));
+        var _ = client.once("key", () -> payee.note(1));
+        answerACall();
+
+        picker.resolver().resolve(client.export(HeldAnswersTest.Picker.class, () -> find("bob")));
+        var _ = client.once("key", () -> found.note(1));
+
+        assertThat(client.await(found.note(2), Duration.ofSeconds(65))).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the answer passes a reference, so it follows the calls on that",
+            withExceptions = AssertionError.class)
+    void soItDoesIfTheAnswerIsTheRetrysTarget() {
         Desk found = client.await(find("bob"));
         Deferred<HeldAnswersTest.Picker> picker = client.newPromise();
         Desk payee = picker.promise().as(HeldAnswersTest.Picker.class).pick();
