@@ -21,6 +21,7 @@ import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -209,10 +210,16 @@ public final class AdminRouter {
                 .filter(token -> token.isOf(who) || token.name().equals(revocation.name()))
                 .toList();
         ask(new AdminRequest.ListTokens(), everyone(), answers -> {
-            List<Denial> denials = answers.stream()
+            List<Denial> heard = answers.stream()
                     .flatMap(answer ->
                             answer instanceof AdminReply.Unrevoked some ? some.denials().stream() : Stream.empty())
+                    .toList();
+            Map<String, Integer> counts = new HashMap<>();
+            heard.forEach(denial -> counts.merge(denial.digest(), 1, Integer::sum));
+            // If together they name every lasting administrator, the keepers spare the one that comes last.
+            List<Denial> denials = heard.stream()
                     .distinct()
+                    .sorted(Comparator.comparingInt(denial -> -counts.getOrDefault(denial.digest(), 0)))
                     .toList();
             Charter basis = self.charter().tokens().containsAll(involved) ? self.charter() : before;
             askGroup(

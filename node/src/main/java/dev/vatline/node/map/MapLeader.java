@@ -346,6 +346,10 @@ public final class MapLeader {
         refresh();
         try {
             Charter next = Amender.amend(latest, amendment, roll);
+            if (hasAdministrator(latest, denials) && !hasAdministrator(next, denials)) {
+                throw new Amender.Objection("every other token that can administer and never expires was revoked"
+                        + " without the map: create another first");
+            }
             if (amendment instanceof Amendment.Accept(String name) && roll.hasNewFolder(idOf(name))) {
                 // Only its entry in the audit log is part of the charter.
                 next = next.withVersion(next.version() + 1);
@@ -372,6 +376,15 @@ public final class MapLeader {
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
         }
+    }
+
+    private boolean hasAdministrator(Charter charter, List<Denial> denials) {
+        List<String> senders = latest.tokens().stream().map(Token::digest).toList();
+        return charter.tokens().stream()
+                .filter(Token::administersForEver)
+                .anyMatch(token -> denials.stream()
+                        .noneMatch(denial ->
+                                denial.digest().equals(token.digest()) && senders.contains(denial.byDigest())));
     }
 
     /** Only a denial whose sender is still in the latest charter is known to be older than that sender's revocation. */

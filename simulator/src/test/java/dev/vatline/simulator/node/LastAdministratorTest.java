@@ -55,6 +55,38 @@ class LastAdministratorTest {
         assertThat(NODES).map(this::acceptedAt).containsOnly(acceptedAt("east-0"));
     }
 
+    @Test
+    void theMapDoesNotCountOnADeniedTokenAsTheLast() {
+        assertThat(deny("second", NODES)).containsExactlyInAnyOrderElementsOf(NODES);
+
+        AdminReply reply = revokeFirst();
+
+        assertThat(NODES).map(this::acceptedAt).containsOnly(List.of(World.TOKEN));
+        assertThat(reply).isInstanceOf(AdminReply.Refused.class).asString().contains("create another first");
+        restartAll();
+        assertThat(NODES).map(this::acceptedAt).containsOnly(List.of(World.TOKEN));
+    }
+
+    @Test
+    void aDenialThatEveryNodeConfirmedComesBeforeThoseThatSomeDid() {
+        new Operator(world, "east")
+                .amend(new Amendment.Issue(new Token("third", Tokens.digest("third"), Grant.everything("third"))));
+        world.run(Duration.ofSeconds(5));
+        assertThat(deny("third", NODES.subList(0, 2))).hasSize(2);
+        assertThat(deny(World.TOKEN, NODES.subList(2, 3))).hasSize(1);
+        assertThat(deny("second", NODES)).containsExactlyInAnyOrderElementsOf(NODES);
+
+        revokeFirst();
+        restartAll();
+
+        assertThat(NODES).map(this::acceptedAt).containsOnly(List.of());
+        assertThat(NODES).allMatch(node -> Probe.client(world, node, "third").last() instanceof FromNode.Welcome);
+    }
+
+    private AdminReply revokeFirst() {
+        return Probe.client(world, "east-0", "oncall").ask(new AdminRequest.Amend(new Amendment.Revoke("admin")));
+    }
+
     private void restartAll() {
         world.nodes().forEach(SimulatedNode::crash);
         world.heal();
