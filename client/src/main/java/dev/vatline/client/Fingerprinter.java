@@ -181,6 +181,8 @@ final class Fingerprinter {
             isExact &= identity.isExact();
             return identity.number();
         }
+        // A true retry makes its resolvers anew.
+        isExact &= held.own == null;
         ExportedObject.Target target = held.export == null ? null : held.export.target;
         return target == null ? held.name() : identities.of(target.object(), held.name());
     }

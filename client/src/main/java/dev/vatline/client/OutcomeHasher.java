@@ -4,7 +4,6 @@ import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
-import dev.vatline.values.Orders;
 import dev.vatline.values.ValueHash;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -26,7 +25,8 @@ final class OutcomeHasher {
         this.objects = objects;
     }
 
-    long of(@Nullable Outcome outcome, List<Held> inside, @Nullable Orders orders) {
+    /** @param way for a value that a vat wrote, every order counts, since nothing says which are its own */
+    long of(@Nullable Outcome outcome, List<Held> inside, ValueHash.Way way) {
         if (outcome == null || depth == MOST_DEPTH) {
             return Names.NONE;
         }
@@ -38,7 +38,7 @@ final class OutcomeHasher {
         }
         return switch (outcome) {
             case Outcome.Data(Value value) -> {
-                var hash = new ValueHash(value, false, ValueHash.Way.strict(orders));
+                var hash = new ValueHash(value, false, way);
                 yield mix(mix(hash.hash(), hash.shape()), sum(hash.places(), names));
             }
             case Outcome.Reference _ -> names.getFirst();
@@ -73,7 +73,7 @@ final class OutcomeHasher {
         if (outcome instanceof Outcome.Failure) {
             return Names.NONE;
         }
-        return promise.own == null ? of(outcome, promise.inside, null) : promise.own.hash(promise, this);
+        return promise.own == null ? of(outcome, promise.inside, ValueHash.Way.AS_WRITTEN) : promise.own.hash(promise, this);
     }
 
     private long ofObject(Held held) {

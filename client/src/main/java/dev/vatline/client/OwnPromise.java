@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.values.ValueHash.Way;
 import dev.vatline.base.Names;
 import dev.vatline.values.Orders;
 import dev.vatline.wire.Outcome;
@@ -88,7 +89,7 @@ final class OwnPromise {
         boolean isUndecided = decision == null && promise.outcome() == null;
         boolean isPlain = present == identity.get()
                 && !hasOrder()
-                && (decision == null ? promise.inside : references).stream().allMatch(OwnPromise::isSameEachTime);
+                && decision != null && !(decision instanceof Outcome.Failure) && references.stream().allMatch(OwnPromise::isSameEachTime);
         return new Identity(identity.get(), isUndecided || isPlain);
     }
 
@@ -99,7 +100,10 @@ final class OwnPromise {
 
     long hash(Held promise, OutcomeHasher hasher) {
         Outcome settled = promise.outcome();
-        Outcome outcome = settled == null || (hasOrder() && settled instanceof Outcome.Data) ? decision : settled;
-        return hasher.of(outcome, settled == null ? references : promise.inside, orders);
+        if (settled == null || (settled instanceof Outcome.Data && decision instanceof Outcome.Reference)) {
+            return hasher.of(decision, references, Way.strict(orders));
+        }
+        Outcome outcome = hasOrder() && settled instanceof Outcome.Data ? decision : settled;
+        return hasher.of(outcome, promise.inside, decision == null ? Way.AS_WRITTEN : Way.strict(orders));
     }
 }

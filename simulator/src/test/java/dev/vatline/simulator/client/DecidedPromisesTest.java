@@ -4,6 +4,12 @@ import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.LinkedHashMap;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
@@ -23,6 +29,24 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each attempt at a keyed request makes a promise of its own, and decides it first, with something that has no lasting name. */
 class DecidedPromisesTest extends ClientTestBase {
+    interface Payer extends Remote {
+        Promise<Void> pay(Promise<Map<String, Long>> shares);
+
+        Promise<Map<String, Long>> shares(List<String> names);
+    }
+
+    static final class Paying extends Durable<Void> implements Payer {
+        @Override
+        public Promise<Void> pay(Promise<Map<String, Long>> shares) {
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Map<String, Long>> shares(List<String> names) {
+            return Promise.of(sharesOf(names));
+        }
+    }
+
     private final SimulatedClient process = world.clientProcess("payer", "east", options -> options.named("payer"));
     private Client client = process.client();
     private Desk ann = desk(client, "ann", WEST);
@@ -78,6 +102,35 @@ class DecidedPromisesTest extends ClientTestBase {
     }
 
     @Test
+    void norIsOneWhoseBlockMakesAndDecidesThePromise() {
+        assertFails(() -> retry(() -> client.once("key", () -> ann.echo(decided(7L)))), UNKNOWN, "KeyReused");
+    }
+
+    @Test
+    void norIsOneWhosePromiseFailedWithAnotherMessage() {
+        assertFails(() -> retry(() -> {
+            Deferred<Desk> own = client.newPromise();
+            own.resolver().reject(new Refusal("timed out at " + world.nowNanos()));
+            return pass(own.promise());
+        }), UNKNOWN, "KeyReused");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOrderOfAForwardedMapCounts(boolean isFromAVat) {
+        Payer payer = client.await(client.create("payer", Payer.class, Blueprint.of(Paying.class)));
+        Function<String, Promise<?>> request = first -> {
+            List<String> names = first.equals("ann") ? List.of("ann", "bob") : List.of("bob", "ann");
+            Deferred<Map<String, Long>> own = client.newPromise();
+            own.resolver().forward(isFromAVat ? payer.shares(names) : decided(sharesOf(names)));
+            client.await(own.promise());
+            return client.once("key", () -> payer.pay(own.promise()));
+        };
+
+        assertCompared(request, client.await(request.apply("ann")));
+    }
+
+    @Test
     @ExpectedToFail(value = "only the request itself may settle that promise", withExceptions = Failure.class)
     void aRetryGetsItsResultThoughAForwardedPromiseIsOpen() {
         retry(() -> forward(ann.echo(Promise.of(7L))));
@@ -94,6 +147,12 @@ class DecidedPromisesTest extends ClientTestBase {
                     new RandomArgumentsTest.Load(0, List.of(), Set.of(), Map.of(), List.of(), List.of(list), List.of());
             return client.once("key", () -> hub.take(load));
         });
+    }
+
+    private static Map<String, Long> sharesOf(List<String> names) {
+        Map<String, Long> shares = new LinkedHashMap<>();
+        names.forEach(name -> shares.put(name, 1L));
+        return shares;
     }
 
     private void retry(Supplier<Promise<?>> request) {
