@@ -6,7 +6,7 @@ Found by: an independent comparison of workers with 0.4.0.
 
 **Cause.** A stage that had timed out [kept its place](given-up-attempt-ran-late.md) for a minute, and each retry took another.
 
-**Fix.** The stages of one call share a place. A method that still runs has its own.
+**Fix.** The stages of one call share a place with each other and with its retry. A method that still runs has its own.
 
 **Cost.** A worker can have more unfinished stages than its limit, though not of more calls.
 

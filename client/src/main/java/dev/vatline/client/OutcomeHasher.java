@@ -73,7 +73,9 @@ final class OutcomeHasher {
         if (outcome instanceof Outcome.Failure) {
             return Names.NONE;
         }
-        return promise.own == null ? of(outcome, promise.inside, ValueHash.Way.AS_WRITTEN) : promise.own.hash(promise, this);
+        return promise.own == null
+                ? of(outcome, promise.inside, ValueHash.Way.AS_WRITTEN)
+                : promise.own.hash(promise, this);
     }
 
     private long ofObject(Held held) {

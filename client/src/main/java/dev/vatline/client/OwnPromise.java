@@ -1,8 +1,8 @@
 package dev.vatline.client;
 
-import dev.vatline.values.ValueHash.Way;
 import dev.vatline.base.Names;
 import dev.vatline.values.Orders;
+import dev.vatline.values.ValueHash.Way;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
@@ -89,7 +89,9 @@ final class OwnPromise {
         boolean isUndecided = decision == null && promise.outcome() == null;
         boolean isPlain = present == identity.get()
                 && !hasOrder()
-                && decision != null && !(decision instanceof Outcome.Failure) && references.stream().allMatch(OwnPromise::isSameEachTime);
+                && decision != null
+                && !(decision instanceof Outcome.Failure)
+                && references.stream().allMatch(OwnPromise::isSameEachTime);
         return new Identity(identity.get(), isUndecided || isPlain);
     }
 

@@ -93,7 +93,7 @@ public final class Worker {
         }
     }
 
-    private record Taken(Attempt attempt, int callBytes, Loan arguments) {}
+    private record Taken(UUID call, Attempt attempt, int callBytes, Loan arguments) {}
 
     private static final long JOIN_AGAIN_NANOS = 1_000_000_000;
 
@@ -211,8 +211,15 @@ public final class Worker {
         });
     }
 
-    private int room(int reported) {
-        int places = role.atOnce - (taken.size() - reported) - overrunning - undecided.size();
+    /** @param reported the jobs whose reports go along */
+    private int room(List<Long> reported) {
+        int places = role.atOnce - (taken.size() - reported.size()) - overrunning - undecided.size();
+        if (!undecided.isEmpty()) {
+            // A retry runs in the place that its call has kept.
+            places += (int) taken.entrySet().stream()
+                    .filter(job -> undecided.containsKey(job.getValue().call) && !reported.contains(job.getKey()))
+                    .count();
+        }
         return isStopping ? 0 : Math.clamp(memory.room(), 0, Math.max(0, places));
     }
 
@@ -221,7 +228,7 @@ public final class Worker {
     }
 
     private void exchangeIfDue() {
-        if (!unsent.isEmpty() || (!awaitsWork && room(0) > 0)) {
+        if (!unsent.isEmpty() || (!awaitsWork && room(List.of()) > 0)) {
             exchangeSoon();
         } else if (isStopping && (mayGiveUp ? isIdle() : taken.isEmpty()) && !isExchanging) {
             ended.complete(null);
@@ -245,9 +252,10 @@ public final class Worker {
         suspects -= isSuspect ? 1 : 0;
         int room = isSuspect
                 ? 0
-                : room((int) sent.stream()
+                : room(sent.stream()
                         .filter(each -> Notice.in(each.report()).isEmpty())
-                        .count());
+                        .map(each -> each.report().number())
+                        .toList());
         reserveBatch(room > 0);
         beatLater();
         List<Report> reports = sent.stream().map(AttemptReport::report).toList();
@@ -422,7 +430,7 @@ public final class Worker {
             }
         };
         Attempt attempt = attempts.start(job, policy, done);
-        taken.put(number, new Taken(attempt, job.message().bytes().length, arguments));
+        taken.put(number, new Taken(job.id(), attempt, job.message().bytes().length, arguments));
         memory.add(job.message().bytes().length);
         timeout.watch(attempt, done, 0);
     }

@@ -155,6 +155,20 @@ class EscapedVatsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only the answers that an outbox had are kept", withExceptions = AssertionError.class)
+    void soItDoesIfTheAnswerComesJustBeforeTheRepair() {
+        awaitAndLeave(5, 6, 6, 4);
+        site.loseTheSouth();
+        site.world.run(Duration.ofSeconds(10));
+        tell();
+        site.world.run(Duration.ofSeconds(10));
+
+        site.repair();
+
+        assertThat(heard()).contains("awaited 5");
+    }
+
+    @Test
     @ExpectedToFail(value = "the lost kernel had the only copy of the outcome", withExceptions = AssertionError.class)
     void soItDoesIfTheLostKernelHadTakenTheAnswer() {
         awaitAndLeave(5, 6, 6, 4);

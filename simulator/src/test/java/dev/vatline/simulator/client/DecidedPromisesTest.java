@@ -4,20 +4,18 @@ import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.LinkedHashMap;
-import dev.vatline.api.Refusal;
-import dev.vatline.api.Durable;
-import dev.vatline.api.Remote;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.client.Desk.Listener;
 import dev.vatline.values.service.ServicePolicy;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each attempt at a keyed request makes a promise of its own, and decides it first, with something that has no lasting name. */
@@ -108,11 +108,14 @@ class DecidedPromisesTest extends ClientTestBase {
 
     @Test
     void norIsOneWhosePromiseFailedWithAnotherMessage() {
-        assertFails(() -> retry(() -> {
-            Deferred<Desk> own = client.newPromise();
-            own.resolver().reject(new Refusal("timed out at " + world.nowNanos()));
-            return pass(own.promise());
-        }), UNKNOWN, "KeyReused");
+        assertFails(
+                () -> retry(() -> {
+                    Deferred<Desk> own = client.newPromise();
+                    own.resolver().reject(new Refusal("timed out at " + world.nowNanos()));
+                    return pass(own.promise());
+                }),
+                UNKNOWN,
+                "KeyReused");
     }
 
     @ParameterizedTest

@@ -182,6 +182,24 @@ class WorkersTest {
     }
 
     @Test
+    void norDoesACallTakeASecondPlaceWhileItIsRetried() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(10)));
+        process.serve(
+                NAME,
+                Shelf.class,
+                document -> {
+                    runs++;
+                    return document.length == 0 ? process.promise(new CompletableFuture<>()) : Promise.of(1);
+                },
+                2);
+        var _ = lane(Shelf.class).put(new byte[0]);
+        world.runUntil(() -> runs == 2);
+
+        assertThat(world.runUntil(lane(Shelf.class).put(new byte[1])::succeeded, Duration.ofSeconds(2)))
+                .isTrue();
+    }
+
+    @Test
     void soItDoesWhileOtherLanesHaveCalls() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         process.serve(
