@@ -7,6 +7,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | Keys | In one process, a true retry of `once` may get `NOT_RUN` if its own object was published between the attempts. |
+| `saved()` | An earlier one that is still open may use up the news of another thread's refused `void` call. |
 | `override` | Once, overriding a wiped kernel with one replica, which others remembered, exited with 0. `status` said that it served, and `abandon` refused, but it stopped at the next request. |
 
 ## Could stop, wait or leak
@@ -18,6 +19,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Keys | On new nodes, a client of 0.4.0 got `KeyReused` as `UNKNOWN`, and not `NOT_RUN`, for a different request. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
 | Sessions | In one run with keys and `abandon`, a vat had one object too many at rest. In one with cuts, an operator's client ended for no known cause. |
+| `cycles` | Just after `abandon` it can be refused with "another backup is under way", as in `sim --abandon --moves` with seed 50. The survey does not wait for its cut to end. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |
 
 ## Misleading messages
@@ -25,6 +27,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | The audit log | `init` leaves no entry if its node dies between the founding and the answer. |
+| The console | A finished call that created a vat stays listed as waiting. |
 | `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Crashing or pausing the kernel with the vat's name at ten moments did not repeat it. |
 
 ## Settled
