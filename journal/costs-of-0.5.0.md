@@ -52,3 +52,16 @@ The same again, with 8a9039c0. No answer was wrong. The runs waited for the host
 | Wait for processors, s | 373, 65, 1 | 54, 6, 169 |
 
 By the medians, p99 rose by 11% and calls fell by 10%. Calls were lower in every pair. A call sends and allocates about 6% more bytes.
+
+## After the last fixes
+
+The same commands, three times each and alternately. No answer was wrong.
+
+| | ccf9e764 | a2e0b8ea |
+|---|---|---|
+| Chain p50, ms | 545, 547, 541 | 554, 571, 602 |
+| Chain p99, ms | 578, 586, 598 | 625, 664, 704 |
+| Thousands of calls a second | 190, 144, 185 | 182, 151, 149 |
+| Wait for processors, s | 17, 2, 44 | 10, 81, 51 |
+
+Every chain run was slower, by 13% at the median p99. A call sends and allocates about 7% more bytes. The median of calls fell by 18%, which is within the spread of the old runs.

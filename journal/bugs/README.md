@@ -52,6 +52,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A dead process's second late attach shut a newer one out](second-late-attach-shut-out-a-process.md)
 - [A dead region kept sessions elsewhere from being resumed](dead-shard-stopped-a-session.md)
 - [A decimal that JavaScript sends back as plain data is text](decimal-comes-back-as-text.md)
+- [A denied administrator became the last, and worked again](denied-administrator-became-the-last.md)
 - [A deployed program with a static cache would have stopped at the nodes' upgrade](deployed-caches-no-longer-loaded.md)
 - [A deposit that a full vat refused was not refunded](a-full-vats-refusal-was-not-refunded.md)
 - [A disk with no room kept the replicas that had left it](full-disk-kept-replicas-that-had-left.md)
@@ -498,6 +499,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [The upgrade check missed code that makes keys or sets fields](upgrade-check-missed-code.md)
 - [The values of settled promises were counted nowhere](settled-values-uncounted.md)
 - [Three kinds of change to a row's copy were confirmed and dropped](changes-to-copies-were-excused.md)
+- [Three more promises of its own misled a key](own-promises-misled-a-key.md)
 - [Timers used up the reserve for failed calls](timers-used-up-the-reserve.md)
 - [Timers whose times had passed fired in the order in which they were set](overdue-timers-out-of-order.md)
 - [Turns on several threads could together fill the heap](turns-together-fill-the-heap.md)
