@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.vatline</groupId>
     <artifactId>vatline</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>vatline-oracle</artifactId>
   <description>A history of what programs did and saw, the checks on it, and random programs. It knows nothing of the kernel.</description>
