@@ -276,6 +276,7 @@ public final class KernelPrograms implements Programs, Surroundings {
                         .atClusterVersion(topology.clusterVersion())
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
                         .doubting(installation.doubtful())
+                        .checkingOverwrittenRows(installation.doubtful().isPresent())
                         .skipping(jar.equals(program.current()) ? program.skipped() : (_, _) -> false)
                         .without(program.removed()),
                 jar.codeOf(programOf(delivery)));

@@ -179,6 +179,7 @@ final class Versions {
                         new TurnScope(delivery)
                                 .adoptedBy(adopter)
                                 .without(removed)
+                                .checkingOverwrittenRows(true)
                                 .doubting(Optional.of(isOfTheFirstRelease ? Set.of() : saved.componentNames())),
                         code)
                 .run(_ -> null);
