@@ -135,7 +135,7 @@
             </goals>
             <configuration>
               <executable>${project.build.directory}/vatline/vatline/vatline</executable>
-              <commandlineArgs>node --version</commandlineArgs>
+              <commandlineArgs>prepare</commandlineArgs>
             </configuration>
           </execution>
         </executions>

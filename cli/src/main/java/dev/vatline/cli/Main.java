@@ -129,7 +129,7 @@ public final class Main {
                 .getCommandSpec()
                 .usageMessage()
                 .footer(
-                        "In a checkout, 'test' runs every check, 'audit' checks the manual's promises from outside, and 'release' builds the archive.");
+                        "'prepare' records a cache for quick starts, as when an image is built. In a checkout, 'test' runs every check, 'audit' checks the manual's promises from outside, and 'release' builds the archive.");
         Usage.hideEmptyParts(commandLine);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)

@@ -60,6 +60,7 @@ public final class NodeCommand implements Callable<Integer> {
                 config.region(),
                 config.listen(),
                 map.named(config.name()) == null ? "joins a running cluster" : "is a founder");
+        System.out.printf("Its data is in %s.%n", config.data());
         System.out.printf(
                 "Cluster %s: nodes %d, regions %d, kernels %d, replicas %d, placement %s.%n",
                 map.cluster(),

@@ -61,8 +61,8 @@ public final class NodesCommand {
                     Optional<String> zone,
             @Mixin Change change)
             throws InterruptedException {
-        checkNewcomer(change.operator, name, region, Address.parse(address));
-        change.operator.amend(new Amendment.Add(name, region, zone.orElse(""), Address.parse(address)));
+        checkNewcomer(change.operator, name, region, dialable(address));
+        change.operator.amend(new Amendment.Add(name, region, zone.orElse(""), dialable(address)));
         return change.watch(reports -> hasJoined(name, reports), name + " has joined.");
     }
 
@@ -105,9 +105,9 @@ public final class NodesCommand {
             throws InterruptedException {
         ClusterMap.Member old = change.operator.status().map().named(dead);
         if (old != null) {
-            checkNewcomer(change.operator, name, old.region(), Address.parse(address));
+            checkNewcomer(change.operator, name, old.region(), dialable(address));
         }
-        change.operator.amend(new Amendment.Replace(dead, name, zone.orElse(""), Address.parse(address)));
+        change.operator.amend(new Amendment.Replace(dead, name, zone.orElse(""), dialable(address)));
         return change.watch(
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
@@ -160,6 +160,15 @@ public final class NodesCommand {
                                 .allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))
                         && new ZoneWarnings(reports).isSettled(),
                 "The replicas are as far apart as the zones allow. `vatline status` names any kernel that one zone could stop.");
+    }
+
+    private static Address dialable(String text) {
+        Address address = Address.parse(text);
+        if (address.isWildcard()) {
+            throw new IllegalArgumentException(
+                    "no other machine can reach a node at " + address + ". Give its host name or IP address");
+        }
+        return address;
     }
 
     /** A name is never used twice, so a mistake is best found before it is saved. A node that starts later checks itself. */

@@ -22,6 +22,11 @@ import org.tomlj.TomlTable;
 final class Section {
 
     private static final Pattern VARIABLE = Pattern.compile("\\$\\{(\\w+)}");
+    private static final Pattern UNEXPANDED = Pattern.compile("^\\s*\\$|\\$[{(]");
+
+    /** Only a shell gives these a meaning. As they stand, they would name a folder that nobody meant. */
+    private static final Pattern NO_PATH = Pattern.compile("^[~%\"'\\s]|\\$[A-Za-z_]|[\"'\\s]$|://|\\p{Cntrl}");
+
     private static final Pattern SIZE = Pattern.compile("([0-9]{1,6}) ?([KMGT])iB", Pattern.CASE_INSENSITIVE);
 
     private final Path file;
@@ -71,13 +76,19 @@ final class Section {
 
     /** Has the environment's value in place of each {@code ${NAME}}, so that many nodes can share one file. */
     String text(String key) {
-        return VARIABLE.matcher(value(key, String.class, "text in quotes")).replaceAll(variable -> {
-            String value = System.getenv(variable.group(1));
-            if (value == null || value.isEmpty()) {
-                throw mistake(key, "needs the environment variable " + variable.group(1) + ", which is not set");
-            }
-            return Matcher.quoteReplacement(value);
-        });
+        String text = VARIABLE.matcher(value(key, String.class, "text in quotes"))
+                .replaceAll(variable -> {
+                    String value = System.getenv(variable.group(1));
+                    if (value == null || value.isEmpty()) {
+                        throw mistake(
+                                key, "needs the environment variable " + variable.group(1) + ", which is not set");
+                    }
+                    return Matcher.quoteReplacement(value);
+                });
+        if (UNEXPANDED.matcher(text).find()) {
+            throw mistake(key, "has a variable in a form that is not expanded. Write ${NAME}, with no default");
+        }
+        return text;
     }
 
     String label(String key) {
@@ -90,9 +101,9 @@ final class Section {
 
     Address address(String key) {
         try {
-            return Address.parse(text(key).strip());
+            return Address.parse(text(key));
         } catch (IllegalArgumentException e) {
-            throw mistake(key, "must be \"host:port\", with a port from 1 to 65535");
+            throw mistake(key, "must be \"host:port\", with a port from 1 to 65535, and a host name or an IP address");
         }
     }
 
@@ -175,6 +186,12 @@ final class Section {
         String name = text(key);
         if (name.isBlank()) {
             throw mistake(key, "must be a path, and is empty");
+        }
+        if (NO_PATH.matcher(name).find()) {
+            throw mistake(
+                    key,
+                    "must be a path, with no ~ or $NAME and no quotes or spaces around it, and is \"%s\""
+                            .formatted(Labels.printable(name)));
         }
         try {
             return file.toAbsolutePath().resolveSibling(name).normalize();

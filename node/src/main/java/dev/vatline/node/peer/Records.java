@@ -47,7 +47,7 @@ public final class Records {
             given(String.class, (text, out) -> out.text(text), Decoder::text),
             given(byte[].class, (bytes, out) -> out.bytes(bytes), Decoder::bytes),
             given(long[].class, (names, out) -> out.names(names), Decoder::names),
-            given(Address.class, (address, out) -> out.text(address.toString()), in -> Address.parse(in.text())),
+            given(Address.class, (address, out) -> out.text(address.toString()), in -> Address.ofSaved(in.text())),
             given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
             given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
             given(Progress.class, Progress::write, Progress::read),

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigFileTest {
     private static final String SAMPLE = """
@@ -71,6 +72,40 @@ class ConfigFileTest {
                 .isEqualTo(folder.resolve("of" + System.getenv("PATH")).normalize());
         assertThatThrownBy(() -> read(SAMPLE.replaceFirst("eu-2", "\\${NO_SUCH_NAME}")))
                 .hasMessageContaining(":1: name needs the environment variable NO_SUCH_NAME");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "${VOLUME:-/srv/vatline}/data",
+                "${PATH:?}",
+                "$VOLUME/data",
+                "/srv/$NODE/data",
+                "/srv/$(POD_NAME)",
+                "~/data",
+                "%S/vatline",
+                " /srv/data",
+                "/srv/data\\r",
+                "'/srv/data'",
+                "file:///srv/data"
+            })
+    void aPathThatOnlyAShellUnderstandsIsRefused(String path) {
+        assertThatThrownBy(() -> read(SAMPLE.replace("data = \"data", "data = \"" + path)))
+                .hasMessageContaining(":2: data ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/mnt/my data", "/mnt/c$/data", "/srv/data~1", "/srv/o'brien/data"})
+    void anUnusualPathIsTakenAsItIs(String path) throws IOException {
+        assertThat(read(SAMPLE.replace("data = \"data", "data = \"" + path)).data())
+                .hasToString(path);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"${POD_IP:-x}:7400", "https://10.0.0.1:7400"})
+    void aFoundersAddressThatNobodyCouldDialIsRefused(String address) {
+        assertThatThrownBy(() -> read(SAMPLE.replace("10.0.0.1:7400", address)))
+                .hasMessageContaining(":14: cluster.nodes.address ");
     }
 
     @Test
