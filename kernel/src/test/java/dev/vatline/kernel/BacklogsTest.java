@@ -107,7 +107,7 @@ class BacklogsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    @ValueSource(ints = {Versions.V4, Versions.V5})
     void allObjectsWhoseCallsFollowedALostPromiseAreWoken(int version) {
         raiseTo(version);
         long carol = script.vat("carol", 2);
@@ -131,15 +131,15 @@ class BacklogsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    @ValueSource(ints = {Versions.V4, Versions.V5})
     void manyCallsThatFollowALostOneAreStranded(int version) {
-        strandFollowers(version, version >= Versions.SECOND);
+        strandFollowers(version, version >= Versions.V5);
     }
 
     @Test
     @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
     void itStrandsFollowersInShortStepsBeforeTheRaise() {
-        strandFollowers(Versions.FIRST, true);
+        strandFollowers(Versions.V4, true);
     }
 
     private void strandFollowers(int version, boolean hasBudget) {
@@ -168,20 +168,20 @@ class BacklogsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {Versions.FIRST, Versions.SECOND})
+    @ValueSource(ints = {Versions.V4, Versions.V5})
     void manyCallsThatWereRelayedToALostKernelAreStrandedThoughTheLeaderChanges(int version) {
-        strandRelayedCalls(version, version >= Versions.SECOND);
+        strandRelayedCalls(version, version >= Versions.V5);
     }
 
     @Test
     @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
     void itStrandsRelayedCallsInShortStepsBeforeTheRaise() {
-        strandRelayedCalls(Versions.FIRST, true);
+        strandRelayedCalls(Versions.V4, true);
     }
 
     @Test
     void soItDoesInStepsThatAreAsLongAsANodes() {
-        relayManyCalls(Versions.SECOND);
+        relayManyCalls(Versions.V5);
         Machine machine = withinBudget(2);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -247,7 +247,7 @@ class BacklogsTest {
 
     @Test
     void manyWaitsForRoomMoveWithTheirVatAndEndInTheirOrder() {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long sink = script.vat("sink", 0);
         Act.MakePromise queue = waitForRoom(ann);
@@ -275,7 +275,7 @@ class BacklogsTest {
 
     @Test
     void theWaitsForRoomOfAVatThatWasLostInMidMoveGo() {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         var _ = waitForRoom(ann);
         Machine source = withinBudget(1);
@@ -307,7 +307,7 @@ class BacklogsTest {
 
     @Test
     void aTurnCancelsManyJoins() {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         Act.MakePromise queue = client.makePromise();
         List<Long> joins = new ArrayList<>();
@@ -330,7 +330,7 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 150, 300, 3000})
     void cancelledJoinsNeverRunAndLeaveNothingThoughTheirVatMoves(int movingMillis) {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long joiner = make(ann);
         Act.MakePromise queue = client.makePromise();
@@ -364,7 +364,7 @@ class BacklogsTest {
 
     @Test
     void aCallHasWaitedWhileTheStreamInItGrew() {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long carol = script.vat("carol", 2);
         client.tell(carol, "park");
@@ -382,7 +382,7 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(strings = {"give", "hear"})
     void aVatThatHoldsALongStreamDoesNotReadItAll(String use) {
-        raiseTo(Versions.SECOND);
+        raiseTo(Versions.V5);
         long ann = script.vat("ann", 0);
         long carol = script.vat("carol", 1);
         long bob = script.vat("bob", 2);

@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
@@ -67,7 +66,7 @@ final class LoadMonitor {
     void shareRoom(Self self) {
         fellows.endPeriod();
         long bytes = defaultQuotaBytes();
-        if (bytes == Long.MAX_VALUE || self.clusterVersion() < Versions.SECOND) {
+        if (bytes == Long.MAX_VALUE) {
             return;
         }
         self.map().liveKernels().stream()

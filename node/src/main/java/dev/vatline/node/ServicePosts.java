@@ -1,12 +1,10 @@
 package dev.vatline.node;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.Pipe;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.service.ServiceProgram;
@@ -68,11 +66,7 @@ public final class ServicePosts implements ServiceProgram.Posting, AutoCloseable
                 () -> Optional.ofNullable(node.charter().map().named(config.name()))
                         .map(ClusterMap.Member::address)
                         .orElse(config.listen());
-        Dialer anyNode = new OwnDialer(node, config, tls, firstLoop);
-        // Release 0.4.0 takes no other node's worker.
-        Dialer dialer = (to, loop, listener) -> node.charter().clusterVersion() >= Versions.SECOND
-                ? anyNode.dial(to, loop, listener)
-                : Pipe.dial(node, firstLoop, loop, listener);
+        Dialer dialer = new OwnDialer(node, config, tls, firstLoop);
         site = () -> new Site(
                 address,
                 dialer,

@@ -1,13 +1,11 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ZoneWarnings;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.node.diagnosis.SurplusKernels;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
@@ -82,8 +80,7 @@ public final class NodesCommand {
             @Mixin Change change)
             throws InterruptedException {
         Charter charter = change.operator.charter();
-        List<Integer> surplus =
-                keepsKernels ? List.of() : SurplusKernels.without(name, charter, change.operator::probe);
+        List<Integer> surplus = keepsKernels ? List.of() : charter.kernelsTooManyWithout(name);
         change.operator.amend(new Amendment.Drain(name));
         if (!surplus.isEmpty()) {
             change.operator.amend(new Amendment.Retire(surplus, ""));
@@ -125,19 +122,9 @@ public final class NodesCommand {
             @Parameters(arity = "1..*", paramLabel = "NAME", description = "As `vatline status` names it.")
                     List<String> names,
             @Mixin Operator operator) {
-        AdminReply.Reports status = operator.status();
         for (String name : names) {
-            if (status.clusterVersion() >= Versions.SECOND) {
-                operator.client().acceptFolder(name).join().expect(AdminReply.Done.class);
-                System.out.println("The data folder of " + name + " is accepted.");
-            } else if (status.map().named(name) == null) {
-                throw new IllegalArgumentException("the cluster has no node named " + Labels.printable(name));
-            } else {
-                // Its nodes may not know the request.
-                System.out.printf(
-                        "At cluster version %d, the data folder of %s needs no accepting.%n",
-                        status.clusterVersion(), name);
-            }
+            operator.client().acceptFolder(name).join().expect(AdminReply.Done.class);
+            System.out.println("The data folder of " + name + " is accepted.");
         }
         return 0;
     }

@@ -264,7 +264,7 @@ public final class TokenCommand {
                                 ? "no node has confirmed the revocation of " + name
                                         + ". None gives up its last token that can administer and never expires"
                                 : "will revoke the token " + name
-                                        + " when it does, unless only nodes of 0.4.0 have heard this, so check `vatline token list` then. Meanwhile every node refuses it"
+                                        + " when it does. Meanwhile every node refuses it"
                                         + (unaware.isEmpty() ? "" : ", except perhaps " + String.join(", ", unaware)))
                         .orElse("no node that does has a token named " + name));
     }

@@ -37,7 +37,7 @@ public sealed interface Frame
     record Watch(long target, boolean holds, Watcher watcher) implements Frame {}
 
     /**
-     * Stands in for a giver's watch, and does nothing if that has passed. It is sent from version 5 on.
+     * Stands in for a giver's watch, and does nothing if that has passed.
      *
      * @param original the position of that watch, or of a frame that follows it
      */
@@ -99,7 +99,7 @@ public sealed interface Frame
      * Says that a call's maker gives up its result's count without a look. It follows the result to wherever the answer
      * is or will be, and has a failure listed or kept there.
      *
-     * @param times how many results it stands for. Before version 5 it is always 1.
+     * @param times how many results it stands for.
      */
     record Unseen(long target, Look look, long[] via, long times) implements Frame {
         private static final int LOOKS = Look.values().length;
@@ -143,7 +143,7 @@ public sealed interface Frame
     /**
      * Waits for its fence like any other, and passes even if that names a stranded frame. So it gives a clean fence.
      *
-     * @param losses how many kernels its sender had given up, if it may also wait for the calls that those relayed. Zero before version 5.
+     * @param losses how many kernels its sender had given up, if it may also wait for the calls that those relayed.
      */
     record Renew(long target, int losses) implements Frame {}
 

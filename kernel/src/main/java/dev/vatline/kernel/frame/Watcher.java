@@ -14,7 +14,7 @@ import dev.vatline.base.Names;
  * @param ran whether the watched promise is the result of a call that ran, so that no failure may say otherwise
  * @param via the promises that it has come through
  * @param isSole whether it is for a result that has no place, so that nothing but its answer will tell of a failure
- * @param times how many ignored results it stands for, if it watches for the operator. Before version 5 it is always 1.
+ * @param times how many ignored results it stands for, if it watches for the operator.
  */
 public record Watcher(
         int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole, long times) {

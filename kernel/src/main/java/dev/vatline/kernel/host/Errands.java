@@ -12,7 +12,7 @@ import dev.vatline.kernel.vat.Vats;
 
 /**
  * What the kernel does for a vat between its turns. A notice with the vat's own id has it weighed, and one with a kernel's system vat
- * offers room on its connection to that kernel. A leader of release 0.4.0 passes over both.
+ * offers room on its connection to that kernel.
  */
 public record Errands(Vats vats, Heap heap, Continuations continuations, Pacing pacing, Protocol protocol) {
     static boolean isErrand(Vat vat, long notice) {

@@ -2,7 +2,6 @@ package dev.vatline.kernel.move;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.Step;
@@ -97,9 +96,7 @@ public final class Leaving {
 
         } else {
             MoveOut move = new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise);
-            if (store.version() >= Versions.SECOND) {
-                move.recorder = protocol.homes.recorderOf(vat);
-            }
+            move.recorder = protocol.homes.recorderOf(vat);
             moves.leaving.add(vat, move);
         }
     }
@@ -190,10 +187,6 @@ public final class Leaving {
             giveUp(edit(peeked), "one of its turns has touched more saved values than can be copied at once");
         } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendChains(peeked.vat)) {
             giveUp(edit(peeked), "it keeps too many failed calls to hand over at once: retry or dismiss its failures");
-        } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendWaits(peeked.vat)) {
-            giveUp(
-                    edit(peeked),
-                    "it has too many waits for room to hand over before the cluster's upgrade is finished");
         } else if (dueMillis(peeked) <= nowMillis) {
             MoveOut move = edit(peeked);
             switch (move.phase) {
@@ -306,7 +299,7 @@ public final class Leaving {
 
     /** Whether a repair has told the stand-in of a move that settles unrecorded. If not, this kernel points to the target for good. */
     private boolean wasSurveyed(MoveOut move) {
-        return store.version() >= Versions.SECOND && !protocol.abandonments.has(move.target);
+        return !protocol.abandonments.has(move.target);
     }
 
     /** Whether it will never be recorded. */

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.move;
 
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -87,18 +86,13 @@ public final class RowShipping {
 
     private void seamChanged(long ticket, long object) {
         Export export = store.size(Space.LEAVING_VATS) == 0 ? null : protocol.exports.find(object);
-        if (export != null && sendsSeamsAhead() && protocol.connections.isStopped.test(export.vat())) {
+        if (export != null && protocol.connections.isStopped.test(export.vat())) {
             noteSeam(export.vat(), ticket);
         }
     }
 
     private void noteSeam(long vat, long ticket) {
         unsentSeams.computeIfAbsent(vat, _ -> new LinkedHashSet<>()).add(ticket);
-    }
-
-    /** Before version 5 they all go in the cut, since another leader might not follow their changes. */
-    private boolean sendsSeamsAhead() {
-        return store.version() >= Versions.SECOND;
     }
 
     private Seams.Search seamSearch(long vat) {
@@ -118,7 +112,7 @@ public final class RowShipping {
 
     private void stopGrowth(@Nullable Continuation kept) {
         Steps rest = kept == null ? null : kept.rest();
-        if (rest != null && store.version() >= Versions.SECOND) {
+        if (rest != null) {
             protocol.transit.stopGrowth(rest);
         }
     }
@@ -150,9 +144,7 @@ public final class RowShipping {
 
     /** Hands over some of what waits for a stopped vat. */
     void sendWaiting(MoveOut move) {
-        if (sendsSeamsAhead()) {
-            Arrays.stream(seamSearch(move.vat).next()).forEach(ticket -> noteSeam(move.vat, ticket));
-        }
+        Arrays.stream(seamSearch(move.vat).next()).forEach(ticket -> noteSeam(move.vat, ticket));
         long bytes = WAITING_PAGES * rows.pageBytes;
         if (move.isSendingHeads) {
             move.isSendingHeads = !rows.walk(move.vat, QUEUE_HEADS, move.walk, bytes, key -> copy(move, key));
@@ -178,16 +170,11 @@ public final class RowShipping {
                 || store.tableOf(Space.NOTICES).minors(move.vat, 0, 1).length > 0
                 || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0
                 || hasWaitsToSend(move)
-                || (sendsSeamsAhead() && !seamSearch(move.vat).isOver());
-    }
-
-    /** Before version 5, all of a vat's waits for room must go in its cut. */
-    boolean canSendWaits(long vat) {
-        return store.version() >= Versions.SECOND || !protocol.connections.hasMoreWaits(vat, (int) rows.mostSeams);
+                || !seamSearch(move.vat).isOver();
     }
 
     private boolean hasWaitsToSend(MoveOut move) {
-        return store.version() >= Versions.SECOND && protocol.connections.hasMoreWaits(move.vat, STEP_WAITS);
+        return protocol.connections.hasMoreWaits(move.vat, STEP_WAITS);
     }
 
     private void sendWaits(MoveOut move) {
@@ -224,15 +211,8 @@ public final class RowShipping {
         }
         move.objects = store.tableOf(Space.STATES).minors(move.vat, 0, PUBLISHED_OBJECTS);
         List<CopiedRow> last = new ArrayList<>();
-        if (sendsSeamsAhead()) {
-            seamSearches.remove(move.vat);
-            var _ = rows.clearSeams(move.vat);
-        } else {
-            for (long ticket : protocol.seams.at(object -> protocol.exports.isOf(move.vat, object))) {
-                last.add(seamRow(ticket));
-                protocol.seams.remove(ticket);
-            }
-        }
+        seamSearches.remove(move.vat);
+        var _ = rows.clearSeams(move.vat);
         last.add(rows.read(Key.toBytes(Space.VATS, move.vat, 0)));
         byte[] sweep = protocol.connections.handOverSweep(move.vat);
         if (sweep != null) {

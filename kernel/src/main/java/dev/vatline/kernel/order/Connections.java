@@ -3,7 +3,6 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
@@ -182,11 +181,7 @@ public final class Connections {
         Charge charge = debit.charge();
         boolean isCutOff = links.isAbandoned(debit.kernel())
                 || (charge.kernel() != store.kernel()
-                        && (links.isAbandoned(charge.kernel())
-                                || links.isAbandoned(
-                                        store.version() < Versions.SECOND
-                                                ? Names.maker(charge.vat())
-                                                : homes.recorderOf(charge.vat()))));
+                        && (links.isAbandoned(charge.kernel()) || links.isAbandoned(homes.recorderOf(charge.vat()))));
         if (isCutOff) {
             return;
         }

@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -168,7 +167,7 @@ public final class Handles {
 
     /** The same, but it waits for the calls that lost kernels have relayed. Once they are given up, none of those can follow it. */
     void renewBehindRelays(Handle handle) {
-        boolean mayWait = !abandonments.isEmpty() && store.version() >= Versions.SECOND && !abandonments.awaitsRepair();
+        boolean mayWait = !abandonments.isEmpty() && !abandonments.awaitsRepair();
         renew(handle, mayWait ? abandonments.losses() : 0);
     }
 

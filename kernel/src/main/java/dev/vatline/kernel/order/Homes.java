@@ -3,7 +3,6 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -107,7 +106,7 @@ public final class Homes {
             return aliases.of(row.kernel);
         }
         int maker = makerOf(vat);
-        if (maker == self || store.version() < Versions.SECOND) {
+        if (maker == self) {
             return maker;
         }
         // A vat that the stand-in does not know of is lost, or has ended.
@@ -125,7 +124,7 @@ public final class Homes {
         if (!abandonments.has(makerOf(vat))) {
             return Names.maker(vat);
         }
-        return store.version() < Versions.SECOND ? self : birthKernelUnless(abandonments::has, vat);
+        return birthKernelUnless(abandonments::has, vat);
     }
 
     private int birthKernelUnless(IntPredicate isLost, long vat) {

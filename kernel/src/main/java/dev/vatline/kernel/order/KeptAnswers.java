@@ -1,7 +1,6 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -34,7 +33,7 @@ final class KeptAnswers {
 
     /** Takes a frame that is being discarded. None is kept once its peer has been given up, since no survey need follow. */
     void offer(int peer, Frame frame) {
-        if (store.version() < Versions.SECOND || abandonments.isRepaired(peer)) {
+        if (abandonments.isRepaired(peer)) {
             return;
         }
         if (frame instanceof Frame.Resolved resolved) {

@@ -28,10 +28,10 @@ public sealed interface Mail {
     /** What waits behind a parked turn, at one of the vat's objects, may be able to go on. */
     record Resume(long object) implements Mail {}
 
-    /** As {@link Resume}, for all of the vat's objects from this one up. It is written from version 5 on. */
+    /** As {@link Resume}, for all of the vat's objects from this one up. */
     record ResumeAll(long fromObject) implements Mail {}
 
-    /** One of the vat's objects that wait to send near the hard cap may go on. It is written from version 5 on. */
+    /** One of the vat's objects that wait to send near the hard cap may go on. */
     record NextSender() implements Mail {}
 
     /** For the system vat: a program's parked turns are to run again, from this id up. */

@@ -45,11 +45,10 @@ final class PathSurvey {
      *
      * @param path none if its holder can send nothing on it
      * @param movedPromise none unless its holder has moved since it watched
-     * @param isCutOff whether the kernel where it watched is lost, or its holder's birth kernel
      */
-    private record Wait(int kernel, Key watcher, Hop path, long holder, long movedPromise, boolean isCutOff) {
+    private record Wait(int kernel, Key watcher, Hop path, long holder, long movedPromise) {
         Wait(int kernel, long holder, long ticket, Hop path) {
-            this(kernel, new Key(holder, ticket), path, holder, Names.NONE, false);
+            this(kernel, new Key(holder, ticket), path, holder, Names.NONE);
         }
 
         long ticket() {
@@ -63,13 +62,11 @@ final class PathSurvey {
         }
 
         long[] pack() {
-            return new long[] {
-                kernel, watcher.major(), watcher.minor(), path.name, path.home, holder, movedPromise, isCutOff ? 1 : 0
-            };
+            return new long[] {kernel, watcher.major(), watcher.minor(), path.name, path.home, holder, movedPromise};
         }
 
         static Wait unpack(long[] it) {
-            return new Wait((int) it[0], new Key(it[1], it[2]), new Hop(it[3], (int) it[4]), it[5], it[6], it[7] == 1);
+            return new Wait((int) it[0], new Key(it[1], it[2]), new Hop(it[3], (int) it[4]), it[5], it[6]);
         }
     }
 
@@ -139,10 +136,7 @@ final class PathSurvey {
             Hop path = handle.weight == 0 ? Hop.NONE : new Hop(handle.name, handle.home);
             Wait wait = new Wait(kernel, entry.ticket == handle.name ? holder : Names.NONE, entry.ticket, path);
             if (entry.origin != Homes.NOWHERE) {
-                // Its answer goes to the kernel where it watched, and from there by way of its vat's birth kernel.
-                boolean isCutOff = entry.origin != kernel
-                        && (abandoned.contains(entry.origin) || abandoned.contains(Names.maker(holder)));
-                wait = new Wait(kernel, wait.watcher, path, holder, handle.name, isCutOff);
+                wait = new Wait(kernel, wait.watcher, path, holder, handle.name);
             }
             waits.add(wait);
         }
@@ -228,13 +222,9 @@ final class PathSurvey {
         return places.contains(promise);
     }
 
-    /**
-     * Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on.
-     *
-     * @param hasStandIn whether answers find their vats without the lost kernels
-     */
-    boolean finish(Map<Long, LinkSurvey.SeamState> seams, boolean hasStandIn, BiConsumer<Integer, Repair> found) {
-        waits.stream().forEach(wait -> review(wait, hasStandIn, found));
+    /** Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on. */
+    boolean finish(Map<Long, LinkSurvey.SeamState> seams, BiConsumer<Integer, Repair> found) {
+        waits.stream().forEach(wait -> review(wait, found));
         seams.keySet().forEach(this::oldPath);
         Map<Long, Map.Entry<Integer, Repair>> closes = new TreeMap<>();
         boolean mustWait = false;
@@ -247,11 +237,11 @@ final class PathSurvey {
         return mustWait;
     }
 
-    private void review(Wait wait, boolean hasStandIn, BiConsumer<Integer, Repair> found) {
+    private void review(Wait wait, BiConsumer<Integer, Repair> found) {
         if (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE) {
             found.accept(wait.kernel, wait.failure());
-        } else if (!watchers.contains(wait.watcher) || (wait.isCutOff && !hasStandIn)) {
-            boolean hasEscaped = hasStandIn && wait.movedPromise != Names.NONE;
+        } else if (!watchers.contains(wait.watcher)) {
+            boolean hasEscaped = wait.movedPromise != Names.NONE;
             if (hasEscaped && wait.path.exists()) {
                 found.accept(wait.kernel, new Repair.Rewatch(wait.holder, wait.movedPromise, wait.ticket()));
             } else if (!hasEscaped || !answers.claim(wait.watcher, wait.kernel)) {

@@ -55,7 +55,7 @@ final class Place {
     @Nullable
     Outcome value;
 
-    /** Set if its value came with unresolved promises. Before cluster version 5 a place has none, and follows them all. */
+    /** Set if its value came with unresolved promises. A place from cluster version 4 has none, and follows them all. */
     @Nullable
     Lookahead lookahead;
 

@@ -1,7 +1,6 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -106,7 +105,7 @@ public final class Places {
 
     /** Adds a watcher in place of any with its ticket. */
     void watch(Place place, Watcher watcher) {
-        boolean counts = Replies.isOperator(watcher.holder(), watcher.ticket()) && store.version() >= Versions.SECOND;
+        boolean counts = Replies.isOperator(watcher.holder(), watcher.ticket());
         Watcher earlier = counts ? watchers.remove(place.watchers, watcher.ticket()) : null;
         watchers.add(place.watchers, earlier == null ? watcher : watcher.plus(earlier));
     }
@@ -124,12 +123,10 @@ public final class Places {
                 || (last.look() == Frame.Look.NOT_YET) != (frame.look() == Frame.Look.NOT_YET)) {
             return false;
         }
-        if (store.version() >= Versions.SECOND) {
-            held.replace(
-                    frame.target(),
-                    index,
-                    _ -> new Frame.Unseen(last.target(), last.look(), last.via(), last.times() + frame.times()));
-        }
+        held.replace(
+                frame.target(),
+                index,
+                _ -> new Frame.Unseen(last.target(), last.look(), last.via(), last.times() + frame.times()));
         return true;
     }
 
@@ -214,7 +211,7 @@ public final class Places {
                     adoption.adopt(promise, answer.copies());
                     clists.mention(promise, answer.outcome().references());
                     place.value = answer.outcome();
-                    if (Copy.hasTickets(answer.copies()) && store.version() >= Versions.SECOND) {
+                    if (Copy.hasTickets(answer.copies())) {
                         place.lookahead = new Lookahead();
                         place.lookahead.take(answer);
                     }

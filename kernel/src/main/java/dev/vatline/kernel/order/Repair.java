@@ -32,9 +32,6 @@ public sealed interface Repair {
     /** Drops an undone call that waits for the verdict of a lost caller. */
     record DropUndone(long place) implements Repair {}
 
-    /** Before cluster version 5, says where a vat is whose birth kernel is lost, to a kernel that has yet to list or drop one of its calls. */
-    record Point(long vat, int home) implements Repair {}
-
     /** Deletes a ticket that a vat left behind before it was lost. */
     record Disown(long ticket) implements Repair {}
 
@@ -63,15 +60,15 @@ public sealed interface Repair {
     record GiveUp(int kernel, boolean hasRelays) implements Repair {}
 
     /**
-     * Changes where a kernel sends a vat's frames, unless that has changed since the survey. It needs cluster version 5.
+     * Changes where a kernel sends a vat's frames, unless that has changed since the survey.
      * Either kernel may be the vat's lost maker, which stands for no row.
      */
     record Repoint(long vat, int from, int to) implements Repair {}
 
-    /** Has a vat that has moved ask again for an answer whose way led through an abandoned kernel. It needs cluster version 5. */
+    /** Has a vat that has moved ask again for an answer whose way led through an abandoned kernel. */
     record Rewatch(long vat, long promise, long ticket) implements Repair {}
 
-    /** Deletes one of the {@link KeptAnswers}, and sends it to its vat's home if it is awaited. It needs cluster version 5. */
+    /** Deletes one of the {@link KeptAnswers}, and sends it to its vat's home if it is awaited. */
     record PassAnswer(long vat, long result, boolean isAwaited, int home) implements Repair {}
 
     /**

@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
@@ -24,13 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */
 public final class Repairing {
     private final int self;
-    private final Store store;
     private final Agenda agenda;
     private final Protocol protocol;
     private final Table<Long> lastBatch;
 
     Repairing(Store store, Agenda agenda, Protocol protocol) {
-        this.store = store;
         this.agenda = agenda;
         this.self = store.kernel();
         this.protocol = protocol;
@@ -68,15 +65,12 @@ public final class Repairing {
         return true;
     }
 
-    /** Takes a page of the gate through what a loss calls for. Before version 5 no task can stand for the rest, which then follows at once. */
+    /** Takes a page of the gate through what a loss calls for. */
     public void sweep(Agenda.Task task) {
         Gate gate = protocol.detours.gate();
-        OptionalLong rest = OptionalLong.of(task.subject());
-        do {
-            rest = task.kind() == Agenda.Kind.LOST_POSITIONS
-                    ? gate.releaseAfterLost(rest.getAsLong())
-                    : gate.findLostRelays(rest.getAsLong(), protocol.detours::giveUp);
-        } while (rest.isPresent() && store.version() < Versions.SECOND);
+        OptionalLong rest = task.kind() == Agenda.Kind.LOST_POSITIONS
+                ? gate.releaseAfterLost(task.subject())
+                : gate.findLostRelays(task.subject(), protocol.detours::giveUp);
         rest.ifPresent(from -> agenda.add(task.kind(), from));
     }
 
@@ -104,11 +98,6 @@ public final class Repairing {
             }
             case Repair.DropCall(long vat, long call) -> tell(Fence.NONE, new MoveFrame.Undone(vat, call, null));
             case Repair.DropUndone(long place) -> tell(Fence.NONE, new Frame.Verdict(place, null));
-            case Repair.Point(long vat, int home) -> {
-                if (!protocol.homes.isHere(vat)) {
-                    protocol.homes.point(vat, home, Position.NONE);
-                }
-            }
             case Repair.Repoint repoint -> protocol.homes.repoint(repoint);
             case Repair.Rewatch(long vat, long promise, long ticket) -> {
                 Entry entry = entryOfVat(vat, promise);

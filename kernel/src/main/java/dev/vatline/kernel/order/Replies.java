@@ -1,7 +1,6 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
@@ -204,7 +203,7 @@ public record Replies(
 
     /** Whether a watcher names an abandoned kernel, and a vat that may have left it in time. */
     private boolean mayHaveEscaped(Watcher watcher) {
-        return links.isAbandoned(watcher.kernel()) && watcher.namesVat() && store.version() >= Versions.SECOND;
+        return links.isAbandoned(watcher.kernel()) && watcher.namesVat();
     }
 
     /** Sends a watcher its answer, straight to its kernel unless that is lost. */

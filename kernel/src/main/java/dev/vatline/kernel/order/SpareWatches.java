@@ -3,7 +3,6 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Alarms;
@@ -19,7 +18,7 @@ import java.util.Objects;
 
 /**
  * Has the recipient of a promise ask for its outcome too, if that takes some seconds. The giver's watch may be held up in a kernel
- * that is cut off. Promises share a row and an alarm in lots. It needs cluster version 5.
+ * that is cut off. Promises share a row and an alarm in lots.
  */
 public final class SpareWatches {
     private static final long PATIENCE_MILLIS = 5_000;
@@ -57,7 +56,7 @@ public final class SpareWatches {
 
     /** Notes an entry that is new in this kernel. */
     void note(long holder, Entry entry) {
-        if (Names.isPromise(holder) || store.version() < Versions.SECOND || !mayLackWatch(entry)) {
+        if (Names.isPromise(holder) || !mayLackWatch(entry)) {
             return;
         }
         List<Key> lot = store.timeMillis() < lastLotMillis + FILLING_MILLIS ? lots.edit(lastLot, 0) : null;

@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.examine.PagedKeys;
 import dev.vatline.kernel.examine.PagedNumbers;
@@ -17,7 +16,6 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Abandonments.Stage;
 import dev.vatline.kernel.stream.Envelope;
 import dev.vatline.kernel.stream.Fence;
@@ -102,11 +100,9 @@ public final class Survey extends Tally {
     /** The results whose verdicts survivors owe or have sent. */
     private final PagedKeys verdicts;
 
-    /** By kept call: the kernel whose row or frame will list it or drop it. */
-    private final PagedNumbers namedCalls;
+    /** The kept calls that some row or frame will list or drop. */
+    private final PagedKeys namedCalls;
 
-    /** The kernels that know of a surviving one where a vat has gone, each with that vat. */
-    private final Set<Key> pointers = new HashSet<>();
     /** Each connection's whole count, as a charge at the kernel that has it. */
     private final List<Charge> counts = new ArrayList<>();
 
@@ -145,9 +141,6 @@ public final class Survey extends Tally {
     /** Those who made a waiting call in a lost kernel. Nothing tells a session from a vat that kept its result. */
     private final Set<Long> callers = new HashSet<>();
 
-    /** Whether every kernel has the cluster version from which one stands in for lost birth kernels. */
-    private boolean hasStandIn = true;
-
     /** Whether a stand-in has yet to hear of a move. If a repair told it first, that word could come after the next move's. */
     private boolean hasLateArrivals;
 
@@ -172,7 +165,7 @@ public final class Survey extends Tally {
         vats = new HomeSurvey(abandoned);
         homes = new PagedNumbers(pages);
         ownedTickets = new PagedNumbers(pages);
-        namedCalls = new PagedNumbers(pages);
+        namedCalls = new PagedKeys(pages);
         admittedTickets = new PagedKeys(pages);
         usedTickets = new PagedKeys(pages);
         verdicts = new PagedKeys(pages);
@@ -199,7 +192,6 @@ public final class Survey extends Tally {
         read(rows);
         links.read(id, rows);
         vats.read(id, rows);
-        hasStandIn &= Store.versionOf(rows) >= Versions.SECOND;
         lastBatches.put(id, 0L);
         Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
 
@@ -215,11 +207,6 @@ public final class Survey extends Tally {
                 }
             });
         }
-        Space.WHEREABOUTS.forEach(rows, (key, in) -> {
-            if (!abandoned.contains(Homes.Whereabouts.read(in).kernel)) {
-                pointers.add(new Key(id, key.major()));
-            }
-        });
         Space.UNDONE_CALLS.forEach(rows, (key, _) -> {
             if (key.minor() == FailureList.KEPT) {
                 undecidedCalls.put(key.major(), id);
@@ -255,21 +242,23 @@ public final class Survey extends Tally {
     /** Ends the survey. Stranded references are renewed if {@code renews} says so, and always if a host has them. */
     public Findings finish(boolean renews) {
         links.underWay().forEach(this::underWay);
-        if (hasStandIn) {
-            vats.finish(this::add);
-        }
+        vats.finish(this::add);
         routes.stream().forEach(this::redirect);
         ownedTickets
                 .names()
                 .filter(ticket -> !usedTickets.contains(ticket))
                 .sorted()
                 .forEach(ticket -> add(kernelIn(ownedTickets, ticket), new Repair.Disown(ticket)));
-        keptCalls.forEach(this::reviewKept);
+        keptCalls.forEach((kept, home) -> {
+            if (!namedCalls.contains(kept.call())) {
+                add(home, kept);
+            }
+        });
         undecidedCalls.keySet().removeIf(verdicts::contains);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(this, links, paths, this::add);
         boolean mustWait = weigh() || hasLateRelays || hasLostRelays || hasLateArrivals;
-        mustWait |= paths.finish(links.seams(), hasStandIn, this::add);
+        mustWait |= paths.finish(links.seams(), this::add);
         answers.finish(this::add);
         loose.stream().forEach(handle -> announce(handle.major(), (int) handle.minor()));
         for (int id : lastBatches.keySet()) {
@@ -340,7 +329,7 @@ public final class Survey extends Tally {
 
     @Override
     public void named(long continuation) {
-        namedCalls.put(continuation, kernel);
+        namedCalls.add(continuation);
     }
 
     @Override
@@ -525,15 +514,6 @@ public final class Survey extends Tally {
         return isAtHome;
     }
 
-    private void reviewKept(Repair.DropCall kept, int home) {
-        int namer = kernelIn(namedCalls, kept.call());
-        if (namer == NOWHERE) {
-            add(home, kept);
-        } else if (namer != home && isUnrecorded(kept.vat()) && pointers.add(new Key(namer, kept.vat()))) {
-            add(namer, new Repair.Point(kept.vat(), home));
-        }
-    }
-
     private void charge(@Nullable Charge charge) {
         if (charge != null) {
             charges.computeIfAbsent(new Key(charge.vat(), charge.connection()), _ -> new TreeMap<>())
@@ -541,11 +521,10 @@ public final class Survey extends Tally {
         }
     }
 
-    /** Gives a connection the credits that are lost, or that would have to follow its vat through an abandoned kernel. */
+    /** Gives a connection the credits that are lost. */
     private void credit(Charge count) {
         long due = charges.getOrDefault(new Key(count.vat(), count.connection()), Map.of()).entrySet().stream()
-                .filter(charge -> charge.getKey() == count.kernel()
-                        || !(abandoned.contains(charge.getKey()) || isUnrecorded(count.vat())))
+                .filter(charge -> charge.getKey() == count.kernel() || !abandoned.contains(charge.getKey()))
                 .mapToLong(Map.Entry::getValue)
                 .sum();
         if (count.bytes() > due) {
@@ -579,22 +558,15 @@ public final class Survey extends Tally {
         return mustWait;
     }
 
-    /** An old home finds a surviving object by way of the object's maker and of its vat's birth kernel. */
+    /** An old home finds a surviving object by way of the object's maker. */
     private boolean isCutOff(long object, int from) {
         return Names.kind(object) == Names.Kind.OBJECT
                 && homes.getOrDefault(object, from) != from
-                && (abandoned.contains(from)
-                        || (abandoned.contains(Names.maker(object)) && !knowsVatOf(from, object))
-                        || isUnrecorded(vatOf(object, object)));
+                && (abandoned.contains(from) || (abandoned.contains(Names.maker(object)) && !knowsVatOf(from, object)));
     }
 
     private boolean knowsVatOf(int id, long object) {
-        return hasStandIn && orphans.getOrDefault(new Key(id, object), false);
-    }
-
-    /** Whether no kernel can be asked where a vat is. */
-    private boolean isUnrecorded(long vat) {
-        return !hasStandIn && abandoned.contains(Names.maker(vat));
+        return orphans.getOrDefault(new Key(id, object), false);
     }
 
     private void announce(long object, int oldHome) {

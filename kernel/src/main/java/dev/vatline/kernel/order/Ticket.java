@@ -12,7 +12,7 @@ sealed interface Ticket {
      * The copy is in a message that has not been delivered. Its answer goes on that call's {@linkplain LateCharges tab}, if any.
      *
      * @param room names the {@link Room} that it shares with the other promises of its message. If that has no row, no answer
-     *     fits. Before cluster version 5 it is {@link Names#NONE}, and all do.
+     *     fits. In one from cluster version 4 it is {@link Names#NONE}, and all do.
      */
     record Loose(Copy.OfPromise copy, long tab, long room) implements Ticket {}
 

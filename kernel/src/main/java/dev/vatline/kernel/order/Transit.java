@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
@@ -67,7 +66,7 @@ public final class Transit {
         long room = knownRoom;
         for (Copy copy : copies) {
             if (copy instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
-                if (room == Names.NONE && store.version() >= Versions.SECOND) {
+                if (room == Names.NONE) {
                     room = promise.ticket();
                     rooms.open(room, messageBytes);
                 }
@@ -83,7 +82,7 @@ public final class Transit {
         return copies;
     }
 
-    /** Has a chain leave all further answers at their homes, until it moves. It needs cluster version 5. */
+    /** Has a chain leave all further answers at their homes, until it moves. */
     public void stopGrowth(Steps steps) {
         List<Copy> copies = copiesOf(steps);
         answersTo(copies).forEach(answer -> copies.addAll(answer.copies()));

@@ -3,7 +3,6 @@ package dev.vatline.kernel.session;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
@@ -150,9 +149,7 @@ public final class IdempotencyKeys {
 
     void remember(Session session, FromClient.Once once) {
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
-        Fingerprint fingerprint = store.version() >= Versions.SECOND
-                ? once.fingerprint().withoutWhole()
-                : once.fingerprint().with(null);
+        Fingerprint fingerprint = once.fingerprint().withoutWhole();
         OpenSum open = fingerprint.open();
         if (open != null && canFinish(session.id, open)) {
             var out = new Encoder();
@@ -162,7 +159,7 @@ public final class IdempotencyKeys {
                     session.id,
                     keyOfSum(key),
                     new Value(out.finish(), open.promises().distinct().toArray()));
-        } else if (open != null && store.version() >= Versions.SECOND) {
+        } else if (open != null) {
             // The key counts as open until it has a result.
             heap.put(session.id, session.id, keyOfSum(key), Value.EMPTY);
         }
@@ -180,8 +177,7 @@ public final class IdempotencyKeys {
     /** If not, the key matches no repeat. */
     private boolean canFinish(long session, OpenSum sum) {
         long terms = sum.promises().count();
-        return store.version() >= Versions.SECOND
-                && terms > 0
+        return terms > 0
                 && terms <= OpenSum.MOST_TERMS
                 && sum.promises().allMatch(name -> Names.isPromise(name) && clists.peek(session, name) != null);
     }

@@ -72,7 +72,7 @@ public final class Session {
     /** Where the search for the calls that were passed over has got to, or none. */
     long goBackFrom = Names.NONE;
 
-    /** The key that its {@link LabelWalk} has got to, if one is under way. That is stored only from version 5 on. */
+    /** The key that its {@link LabelWalk} has got to, if one is under way. */
     byte @Nullable [] labelsFrom;
 
     /** Whether it had a connection when that was last looked at. */

@@ -3,7 +3,6 @@ package dev.vatline.kernel.session;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
@@ -186,10 +185,7 @@ public final class Sessions {
             session.alarmMillis = store.timeMillis() + remainingMillis;
             alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, id, id, sinceMillis));
         } else {
-            if (store.version() >= Versions.SECOND
-                    && !session.isLasting
-                    && lifetimeMillis < settings.sessionMillis()
-                    && session.maker == store.kernel()) {
+            if (!session.isLasting && lifetimeMillis < settings.sessionMillis() && session.maker == store.kernel()) {
                 partings.setAside(session, settings.sessionMillis() - lifetimeMillis);
                 // Its leases must go to nobody else.
                 session.hasIncarnation = false;
@@ -333,12 +329,9 @@ public final class Sessions {
         wake(session);
     }
 
-    /** Version 4 cannot store where a walk has got to, so there it is done at once. */
     private void walkLabels(Session session) {
         labels.start(session);
-        do {
-            labels.takePage(session, Objects.requireNonNull(session.labelsFrom));
-        } while (session.labelsFrom != null && store.version() < Versions.SECOND);
+        labels.takePage(session, Objects.requireNonNull(session.labelsFrom));
     }
 
     private void end(Session session) {

@@ -36,9 +36,9 @@ public final class Agenda {
         RELAY,
         /** The position of a request to the host, whose caller has its next turn. */
         REQUEST,
-        /** The position from which to look for frames that wait for its sender's lost ones. From version 5 on. */
+        /** The position from which to look for frames that wait for its sender's lost ones. */
         LOST_POSITIONS,
-        /** The position from which to look for frames that were relayed to a lost kernel. From version 5 on. */
+        /** The position from which to look for frames that were relayed to a lost kernel. */
         LOST_RELAYS
     }
 

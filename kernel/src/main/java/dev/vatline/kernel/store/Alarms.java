@@ -26,9 +26,9 @@ public final class Alarms {
         LINE,
         /** The request to the host or the heavy frame, at the position in the detail, may pass the gate. */
         REQUEST,
-        /** The id is a lot of passed promises, which may need spare watches. From version 5 on. */
+        /** The id is a lot of passed promises, which may need spare watches. */
         WATCHES,
-        /** The vat's next sender may have a turn. From version 5 on. */
+        /** The vat's next sender may have a turn. */
         SENDER
     }
 

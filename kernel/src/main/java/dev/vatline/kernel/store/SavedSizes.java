@@ -3,7 +3,6 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.SizeRows.Counts;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -94,10 +93,10 @@ public final class SavedSizes {
                 : counts.bytes + itemBytes * (counts.objects + counts.references + counts.continuations);
     }
 
-    /** Returns false if a vat has been weighed, or is being. Version 4 could not store the result. */
+    /** Returns false if a vat has been weighed, or is being. */
     public boolean startWeighing(long vat) {
         Counts counts = counters.peek(vat);
-        if (store.version() < Versions.SECOND || (counts != null && (counts.isWeighed || counts.weighing != null))) {
+        if (counts != null && (counts.isWeighed || counts.weighing != null)) {
             return false;
         }
         counters.edit(vat).weighing = new Weighing();

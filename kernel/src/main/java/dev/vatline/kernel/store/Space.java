@@ -155,13 +155,13 @@ public enum Space {
     TIMER_LINES(76),
     /** A vat, a deadline, when it was set and an id: a timer in that line. */
     LINED_TIMERS(77),
-    /** (hash of a name, 0): the requests about it that wait at the gate. From version 5 on. */
+    /** (hash of a name, 0): the requests about it that wait at the gate. */
     REQUESTED_NAMES(78),
-    /** (position, 0): the requests that this one follows. From version 5 on. */
+    /** (position, 0): the requests that this one follows. */
     FOLLOWING_REQUESTS(79),
-    /** (id, 0): some entries of promises that vats were given in the last seconds. From version 5 on. */
+    /** (id, 0): some entries of promises that vats were given in the last seconds. */
     PASSED_PROMISES(80),
-    /** (vat, result): an outcome that was on its way to an abandoned kernel, until the next repair. From version 5 on. */
+    /** (vat, result): an outcome that was on its way to an abandoned kernel, until the next repair. */
     KEPT_ANSWERS(81);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */

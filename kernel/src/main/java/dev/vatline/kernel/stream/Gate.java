@@ -3,7 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Call;
@@ -201,7 +200,7 @@ public final class Gate {
 
     /**
      * Takes the next frames that this kernel has sent to itself, and parks them for later steps whether they could pass or not.
-     * From version 5 they go in <em>lots</em> of one row each, and a later step gives a lot's frames their own rows.
+     * They go in <em>lots</em> of one row each, and a later step gives a lot's frames their own rows.
      */
     public void postpone(List<Envelope> frames) {
         Arrivals link = arrivals.editOrAdd(store.kernel(), 0, Arrivals::new);
@@ -214,7 +213,7 @@ public final class Gate {
         for (int next = 0; next < frames.size(); ) {
             Envelope first = frames.get(next++);
             postpone(first, link);
-            if (first.position() % LOT_FRAMES == 0 && store.version() >= Versions.SECOND) {
+            if (first.position() % LOT_FRAMES == 0) {
                 List<Envelope> lot = new ArrayList<>();
                 for (long bytes = first.roughCost();
                         next < frames.size() && lot.size() < LOT_FRAMES - 1 && bytes < LOT_BYTES; ) {
@@ -478,7 +477,6 @@ public final class Gate {
             ownListMillis = sender == store.kernel() ? store.timeMillis() : ownListMillis;
         }
         stuckFrames.put(sender, stuck);
-        stuck.mayGrow = store.version() >= Versions.SECOND;
         long last = Math.min(received(sender), abandonments.reportable(sender));
         if (stuck.through < last && !isOwnMovingLine(sender)) {
             stuck.through = extend(stuck, sender, last);

@@ -3,7 +3,6 @@ package dev.vatline.kernel.stream;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Space;
@@ -20,7 +19,7 @@ import java.util.function.LongPredicate;
  * Keeps this kernel's requests to its own host in order if they are about one name, though their callers take turns at the gate. A
  * request follows the waiting changes of its name, and a change also follows the waiting reads.
  *
- * <p>Each waits only for earlier positions of the kernel's link to itself, so no ring can form. It needs cluster version 5.
+ * <p>Each waits only for earlier positions of the kernel's link to itself, so no ring can form.
  */
 public final class NamedRequests {
     /** One more reader counts as a change, which bounds a name's row. */
@@ -67,13 +66,11 @@ public final class NamedRequests {
 
     public Surroundings surroundings = Surroundings.NONE;
 
-    private final Store store;
     private final Agenda agenda;
     private final Table<Waiting> byName;
     private final Table<Follower> followers;
 
     public NamedRequests(Store store, Agenda agenda) {
-        this.store = store;
         this.agenda = agenda;
         byName = store.table(Space.REQUESTED_NAMES, Waiting::write, Waiting::read);
         followers = store.table(Space.FOLLOWING_REQUESTS, Follower::write, Follower::read);
@@ -94,9 +91,6 @@ public final class NamedRequests {
 
     /** Notes that the request which was admitted last must wait. */
     void noteWaiting(Envelope request) {
-        if (store.version() < Versions.SECOND) {
-            return;
-        }
         for (NameUse use : usesOf(request)) {
             Waiting waiting = byName.editOrAdd(keyOf(use), 0, Waiting::new);
             waiting.reads.put(agenda.flow(), request.position());

@@ -123,7 +123,7 @@ public final class Seams {
     }
 
     /** The tickets of the seams at some objects. It reads all the seams. */
-    public long[] at(LongPredicate objects) {
+    private long[] at(LongPredicate objects) {
         return among(seams.allKeys(), objects);
     }
 

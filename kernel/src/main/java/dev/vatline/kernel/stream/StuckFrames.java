@@ -29,9 +29,6 @@ final class StuckFrames {
 
     long through;
 
-    /** False before version 5, whose readers know a filter of only one size. */
-    boolean mayGrow = true;
-
     private @Nullable Others others;
     private long dueMillis;
 
@@ -49,7 +46,7 @@ final class StuckFrames {
         others = others == null
                 ? new Others(new TargetFilter(), new Stretch(sequence, sequence))
                 : new Others(others.targets, new Stretch(others.stretch.first, sequence));
-        others.targets.add(target, mayGrow);
+        others.targets.add(target);
     }
 
     /** Whether it may be sent now. If so, it is taken to have been. */

@@ -7,8 +7,8 @@ import dev.vatline.base.MalformedException;
 import java.util.Arrays;
 
 /**
- * A Bloom filter of names, which takes about one other name in a hundred for one of them. It has room for 10,000. From version 5
- * it then grows by layers, each twice as large as the last, up to 8 MiB and over three million names.
+ * A Bloom filter of names, which takes about one other name in a hundred for one of them. It has room for 10,000. It
+ * then grows by layers, each twice as large as the last, up to 8 MiB and over three million names.
  */
 final class TargetFilter {
     private static final int INDEX_BITS = 17;
@@ -35,11 +35,11 @@ final class TargetFilter {
         this.layers = layers;
     }
 
-    void add(long name, boolean mayGrow) {
+    void add(long name) {
         if (mayContain(name)) {
             return;
         }
-        if (--roomNames < 0 && mayGrow && layers < MOST_LAYERS) {
+        if (--roomNames < 0 && layers < MOST_LAYERS) {
             roomNames = (1 << (INDEX_BITS + layers)) / LATER_BITS_PER_NAME;
             bits = Arrays.copyOf(bits, bytesOf(++layers));
         }

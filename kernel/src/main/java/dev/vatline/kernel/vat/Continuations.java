@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;
@@ -207,7 +206,7 @@ public final class Continuations {
         if (join == null) {
             return false;
         }
-        if (join.promises.length < 2 || clists.canDrop(join.promises.length) || store.version() < Versions.SECOND) {
+        if (join.promises.length < 2 || clists.canDrop(join.promises.length)) {
             return drop(vat, id);
         }
         letGo(vat, id, join);

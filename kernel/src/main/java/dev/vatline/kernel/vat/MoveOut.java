@@ -46,7 +46,7 @@ public final class MoveOut {
     /** What had been sent with the last page of its saved rows so far. */
     public long walkedBytes;
 
-    /** The kernel that is to record the new home. Before cluster version 5 it is always the vat's maker. */
+    /** The kernel that is to record the new home. In a move from cluster version 4 it is the vat's maker. */
     public int recorder;
 
     public boolean isRecorded;

@@ -3,7 +3,6 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.order.Actor;
@@ -116,9 +115,7 @@ public final class Pacing {
         pace.debt.add(actor.debt());
         pace.slowsContinuations |= isContinuation;
         long pauseMillis = protocol.connections.pauseMillis(vat.id, actor.debt());
-        if (store.version() < Versions.SECOND) {
-            vat.pauseMillis = pauseMillis;
-        } else if (pauseMillis > 0) {
+        if (pauseMillis > 0) {
             rationing.pause(vat.id, pauseMillis);
         }
     }

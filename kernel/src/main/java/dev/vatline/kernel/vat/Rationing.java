@@ -1,7 +1,6 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
@@ -19,7 +18,7 @@ import java.util.function.LongPredicate;
  * in its object's stall. The stalls then take turns, with a pause after each send. All other turns go on.
  *
  * <p>While any turn waits so, the vat has a {@link Mail.NextSender} or an alarm for one. The rest is not stored, and a new
- * leader begins a new round. It needs cluster version 5.
+ * leader begins a new round.
  */
 public final class Rationing {
     /** One pass through a vat's stalls. */
@@ -46,7 +45,7 @@ public final class Rationing {
 
     /** An alarm stays behind when its vat moves, so mail must stand for it. */
     public static void prepareMove(Store store, Vats vats, long vat) {
-        if (store.version() >= Versions.SECOND && store.tableOf(Space.STALLS).minors(vat, 0, 1).length > 0) {
+        if (store.tableOf(Space.STALLS).minors(vat, 0, 1).length > 0) {
             var _ = vats.postIfOpen(vat, new Mail.NextSender());
         }
     }

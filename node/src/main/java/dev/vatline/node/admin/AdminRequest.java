@@ -94,7 +94,7 @@ public sealed interface AdminRequest {
         }
     }
 
-    /** Gets {@link AdminReply.Tokens}. A node that asks another gets {@link AdminReply.Unrevoked}, though 0.4.0 declines. */
+    /** Gets {@link AdminReply.Tokens}. A node that asks another gets {@link AdminReply.Unrevoked}. */
     record ListTokens() implements AdminRequest {}
 
     /** Reads some of one kernel's rows. Gets {@link AdminReply.Examined}. */
@@ -127,7 +127,7 @@ public sealed interface AdminRequest {
     /**
      * One step of a search for cycles, for the kernel's leader in this term. Gets {@link AdminReply.Scanned}.
      *
-     * @param absent the kernels that take no part. Before cluster version 5 there are none.
+     * @param absent the kernels that take no part.
      */
     record Scan(int kernel, int term, long search, Copy.Step step, Optional<List<Integer>> absent)
             implements AdminRequest {}
@@ -171,7 +171,7 @@ public sealed interface AdminRequest {
     /** Has a kernel store copies of the keepers' entries. It is safe to repeat. Only a node can send this. */
     record KeepMapEntries(int kernel, List<AuditEntry> entries) implements AdminRequest {}
 
-    /** Gets the {@link AdminReply.Part} after so many rows of a confirmed cut, from any replica. It is not passed on, and needs version 5. */
+    /** Gets the {@link AdminReply.Part} after so many rows of a confirmed cut, from any replica. It is not passed on. */
     record ResumeCopy(int kernel, long backup, long rowsBefore) implements AdminRequest {}
 
     /** As {@link ResumeCopy}, for {@link AdminReply.Scanned}. It is passed on, and the replica on this node answers. */

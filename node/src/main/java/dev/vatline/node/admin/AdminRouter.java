@@ -3,13 +3,11 @@ package dev.vatline.node.admin;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
@@ -187,12 +185,6 @@ public final class AdminRouter {
                             .ifPresentOrElse(
                                     reason -> reply.accept(new AdminReply.Refused(reason)),
                                     () -> askGroup(proposal, Charter.KEEPERS, reply)));
-        } else if (amendment instanceof Amendment.Accept(String name) && self.clusterVersion() < Versions.SECOND) {
-            // That version accepts every folder, and its keepers may not know the request.
-            reply.accept(
-                    self.map().named(name) == null
-                            ? new AdminReply.Refused("the cluster has no node named " + Labels.printable(name))
-                            : new AdminReply.Done());
         } else if (amendment instanceof Amendment.Revoke revocation
                 && self.charter().tokens().stream()
                         .anyMatch(token -> token.name().equals(revocation.name())
@@ -335,10 +327,6 @@ public final class AdminRouter {
 
     /** The replica that answers may have moved away. The present ones hear that their cuts are still wanted. */
     private void resume(AdminRequest.ResumeScan scan, Consumer<AdminReply> reply) {
-        if (self.charter().clusterVersion() < Versions.SECOND) {
-            reply.accept(new AdminReply.Refused("a search cannot be resumed at this cluster version"));
-            return;
-        }
         Seat seat = self.charter().seat(scan.kernel());
         List<Integer> nodes = everyone().stream()
                 .filter(node ->

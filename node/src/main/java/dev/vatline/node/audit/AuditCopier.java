@@ -1,6 +1,5 @@
 package dev.vatline.node.audit;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
@@ -76,9 +75,6 @@ public final class AuditCopier {
     }
 
     private void look() {
-        if (self.clusterVersion() < Versions.SECOND) {
-            return;
-        }
         ClusterMap map = self.map();
         if (skips != map.version() / Charter.LEAST_SKIP) {
             // The keepers may have lost their rows.

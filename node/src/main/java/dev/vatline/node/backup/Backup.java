@@ -1,6 +1,5 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
@@ -91,9 +90,8 @@ public final class Backup implements Snapshot.Reader<Manifest> {
 
     private static List<AuditEntry> readAuditLog(AdminClient admin, Waiter waiter, Charter charter) {
         List<AuditEntry> entries = new ArrayList<>();
-        boolean hasCopies = AuditLog.hasCopies(charter.map(), charter.clusterVersion());
-        if (charter.clusterVersion() >= Versions.SECOND
-                && !AuditLog.readKeepers(request -> waiter.await(admin.ask(request)), hasCopies, 0, entries)) {
+        boolean hasCopies = AuditLog.hasCopies(charter.map());
+        if (!AuditLog.readKeepers(request -> waiter.await(admin.ask(request)), hasCopies, 0, entries)) {
             throw new BackupException("the map did not give its part of the audit log; see `vatline status`");
         }
         return entries;

@@ -55,7 +55,7 @@ public record Manifest(
         Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(rowFormat);
         out.number(id).number(started.toEpochMilli()).bytes(charter.encode());
         out.list(kernels, KernelFile::write);
-        if (rowFormat >= Versions.SECOND) {
+        if (rowFormat >= Versions.V5) {
             out.list(auditLog, AuditEntries::write);
         }
         byte[] body = out.finish();

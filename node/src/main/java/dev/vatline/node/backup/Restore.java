@@ -90,7 +90,7 @@ public record Restore(Path folder, Manifest manifest) {
     /** A kernel whose file is not on this machine may have one too. */
     public boolean mayHaveService() {
         // Earlier formats had no services.
-        if (manifest.rowFormat() < Versions.FIRST) {
+        if (manifest.rowFormat() < Versions.V4) {
             return false;
         }
         AtomicBoolean isFound = new AtomicBoolean();

@@ -1,6 +1,5 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Versions;
 import dev.vatline.node.admin.AdminLines;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -31,7 +30,6 @@ final class Source {
 
     private final AdminLines lines;
     private final long backup;
-    private final boolean mayResume;
 
     /** The first is being read. */
     private final List<ClusterMap.Member> holders = new ArrayList<>();
@@ -43,7 +41,6 @@ final class Source {
         this.lines = lines;
         this.kernel = kernel;
         this.backup = backup;
-        mayResume = reports.clusterVersion() >= Versions.SECOND;
         ClusterMap map = reports.map();
         Stream.concat(Stream.of(leader), map.kernels().get(kernel).holders().stream())
                 .distinct()
@@ -60,18 +57,13 @@ final class Source {
     }
 
     CompletableFuture<AdminReply> askForPart() {
-        return mayResume
-                ? lines.ask(holders.getFirst().address(), new AdminRequest.ResumeCopy(kernel, backup, rowsRead))
-                : ask(Step.READ);
+        return lines.ask(holders.getFirst().address(), new AdminRequest.ResumeCopy(kernel, backup, rowsRead));
     }
 
     /** Takes the reply to {@link #askForPart}. If that failed, it blocks until some replica has given the same part. */
     AdminReply.Part takePart(AdminReply reply, Waiter waiter) {
-        AdminReply.Part part = expect(
-                reply instanceof AdminReply.Part || !mayResume
-                        ? reply
-                        : resume(waiter).orElse(reply),
-                AdminReply.Part.class);
+        AdminReply.Part part =
+                expect(reply instanceof AdminReply.Part ? reply : resume(waiter).orElse(reply), AdminReply.Part.class);
         rowsRead += part.rows().size();
         return part;
     }

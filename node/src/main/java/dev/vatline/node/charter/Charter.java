@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,12 +197,8 @@ public record Charter(
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
     }
 
-    /**
-     * The kernels to retire when a node leaves its region, or has left: at most one node's share, and first those that it leads.
-     *
-     * @param bound those that cannot be retired
-     */
-    public List<Integer> kernelsTooManyWithout(String name, Set<Integer> bound) {
+    /** The kernels to retire when a node leaves its region, or has left: at most one node's share, and first those that it leads. */
+    public List<Integer> kernelsTooManyWithout(String name) {
         ClusterMap.Member leaving = map.nodes().stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
@@ -223,7 +218,6 @@ public record Charter(
         long surplus = others == 0 ? 0 : staying.size() - (others + sharesKeptAfter(leaving)) * layout.kernelsPerNode();
         return staying.stream()
                 .map(Seat::kernel)
-                .filter(kernel -> !bound.contains(kernel))
                 .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
                 .toList();
     }

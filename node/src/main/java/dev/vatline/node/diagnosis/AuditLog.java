@@ -2,7 +2,6 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
@@ -101,8 +100,8 @@ public record AuditLog(List<Line> entries, List<String> silent) {
     }
 
     /** Whether the keepers may have copies whose originals are lost, with a kernel or with their own disks. */
-    public static boolean hasCopies(ClusterMap map, int clusterVersion) {
-        return clusterVersion >= Versions.SECOND && (!map.heirs().isEmpty() || map.version() > Charter.LEAST_SKIP);
+    public static boolean hasCopies(ClusterMap map) {
+        return !map.heirs().isEmpty() || map.version() > Charter.LEAST_SKIP;
     }
 
     /** For the entries in some of a host's tables, from one key to another, both included. */

@@ -79,9 +79,6 @@ final class GraphCut implements AutoCloseable {
     }
 
     private static GraphCut read(GraphCut cut) {
-        if (!cut.absent.isEmpty() && !cut.probe.maySearchInPart()) {
-            throw new IllegalStateException("every kernel must answer, and these do not: " + cut.absent);
-        }
         try {
             List.of(Step.PREPARE, Step.CUT, Step.CONFIRM).forEach(cut::askAll);
             cut.checkKernels();

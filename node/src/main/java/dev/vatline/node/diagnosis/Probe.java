@@ -1,7 +1,6 @@
 package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
@@ -175,7 +174,7 @@ public final class Probe {
     }
 
     boolean hasAuditCopies() {
-        return AuditLog.hasCopies(reports.map(), reports.clusterVersion());
+        return AuditLog.hasCopies(reports.map());
     }
 
     boolean awaitsRepairs() {
@@ -388,18 +387,11 @@ public final class Probe {
 
     /** The nodes at which the reading of a kernel's cut can be resumed. Its usual leader, which has just failed, is last. */
     List<Integer> keepersOfCut(int kernel) {
-        return reports.clusterVersion() >= Versions.SECOND
-                ? holders(kernel).toList().reversed()
-                : List.of();
-    }
-
-    /** Whether every node can take part in a search that lacks some kernels. */
-    boolean maySearchInPart() {
-        return reports.clusterVersion() >= Versions.SECOND;
+        return holders(kernel).toList().reversed();
     }
 
     boolean searchesWithoutMap() {
-        return maySearchInPart() && health.lead(Charter.KEEPERS) == null;
+        return health.lead(Charter.KEEPERS) == null;
     }
 
     /** Whether a node searches in place of the map's leader, as the first of those that answer. */

@@ -49,22 +49,7 @@ final class FolderIds {
         }
     }
 
-    /** As {@link #accept}, without an operator's word. The last folder may then only be unmounted, so it is remembered. */
-    void acceptToo(int node) {
-        Long id = shown.get(node);
-        if (id == null) {
-            return;
-        }
-        if (isUnknown(node)) {
-            recorded(node).ifPresent(last -> leadership.rows().put(formerRow(node, last), new byte[1]));
-        } else {
-            // The volume is back. What lies beneath it sees no more commits, and must not vouch for any.
-            leadership.rows().delete(formerRow(node, id));
-        }
-        accept(node);
-    }
-
-    /** Whether a node's folder is neither its own nor such a one. */
+    /** Whether a node's folder is neither its own nor one that it had, and left without an operator's word, at cluster version 4. */
     boolean isUnknown(int node) {
         Long id = shown.get(node);
         return isNew(node) && (id == null || leadership.rows().get(formerRow(node, id)) == null);
@@ -73,14 +58,6 @@ final class FolderIds {
     /** Notes that a node had a folder, whose id went with it. */
     void lose(int node) {
         record(node, LOST);
-    }
-
-    /** Lets a node have any folder again. */
-    void forget(int node) {
-        if (recorded(node).isPresent()) {
-            leadership.rows().delete(rowOf(node));
-            leadership.commit(() -> {});
-        }
     }
 
     private Optional<Long> recorded(int node) {

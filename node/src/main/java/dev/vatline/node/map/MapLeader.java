@@ -1,7 +1,6 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.Rows;
-import dev.vatline.base.Versions;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.node.access.Denial;
@@ -89,9 +88,6 @@ public final class MapLeader {
     private final Set<Integer> strangers = new HashSet<>();
     private boolean mayBeOld = true;
 
-    /** Whether its own node's kernels have had their witnesses' word, or an override in its place. */
-    private boolean isCleared;
-
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -152,7 +148,7 @@ public final class MapLeader {
             lost.suspect();
             records.presumeBegun(latest.map().kernels().size());
             records.add(List.of(), begun);
-            if (records.isNew() && recordsFolders()) {
+            if (records.isNew()) {
                 latest.keepers().replicas().forEach(folderIds::lose);
             }
         }
@@ -218,33 +214,9 @@ public final class MapLeader {
         checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
         folders.compare(node, latest.map(), checkIn.led(), BitSet.valueOf(checkIn.filled()));
         reporters.add(node);
-        if (recordsFolders()) {
-            folderIds.show(node, checkIn.folder());
-            roll.setPosting(node, checkIn.isPosting().orElse(false));
-            roll.setNewFolder(node, folderIds.isNew(node));
-        } else if (isAlone()) {
-            noteWitnessFolder(node, checkIn);
-        }
-    }
-
-    /** Before operators can accept folders, a witness's own is the last that it showed while no kernel waited for its word. */
-    private void noteWitnessFolder(int node, PeerMessage.CheckIn checkIn) {
-        if (checkIn.testimony().isEmpty()) {
-            // It has gone back to a release that shows none.
-            folderIds.forget(node);
-        }
         folderIds.show(node, checkIn.folder());
-        isCleared |= !mayBeOld || isReminded() || (node == self.id() && servesAllItsKernels(checkIn));
-        if (isCleared && folderIds.isNew(node)) {
-            folderIds.acceptToo(node);
-        }
-    }
-
-    private boolean servesAllItsKernels(PeerMessage.CheckIn own) {
-        return latest.map().kernels().stream()
-                .filter(seat -> seat.holders().contains(self.id()))
-                .allMatch(seat -> own.led().stream()
-                        .anyMatch(led -> led.kernel() == seat.kernel() && led.kind() == Progress.Kind.COMMITTED));
+        roll.setPosting(node, checkIn.isPosting().orElse(false));
+        roll.setNewFolder(node, folderIds.isNew(node));
     }
 
     /** See {@link FolderIds}. */
@@ -253,10 +225,6 @@ public final class MapLeader {
                 .map(Member::id)
                 .filter(roll::hasNewFolder)
                 .toList();
-    }
-
-    private boolean recordsFolders() {
-        return latest.clusterVersion() >= Versions.SECOND;
     }
 
     /** Runs {@code then} once all that has been reported has committed, and nobody can know of a kernel that this leader does not. */

@@ -4,7 +4,6 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
 import dev.vatline.node.Tuning;
-import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
@@ -52,9 +51,6 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
-
-    /** The id of a request whose answer nobody waits for. */
-    private static final long NO_QUESTION = 0;
 
     /** The node's loops. */
     public interface Listener {
@@ -163,8 +159,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         return folder.isAccepted()
                 || seat.kernel() == Charter.KEEPERS
                 || seat.leaving().size() < seat.replicas().size()
-                || seat.leaving().contains(self.id())
-                || self.clusterVersion() < Versions.SECOND;
+                || seat.leaving().contains(self.id());
     }
 
     private boolean isAnsweredFor(int kernel) {
@@ -437,12 +432,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     @Override
     public void askVersion(int peer) {
         summon(peer);
-        // Release 0.4.0 drops a ping that comes through a third node, but gives its version before any answer to a
-        // request.
-        PeerMessage question = channels.isDiverted(peer) && self.clusterVersion() < Versions.SECOND
-                ? new PeerMessage.Ask(NO_QUESTION, new AdminRequest.Echo().encode())
-                : new PeerMessage.Ping();
-        channels.send(peer, Lane.LINKS, question, true);
+        channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
     }
 
     private void tick() {

@@ -26,7 +26,7 @@ final class FirstCharterFormat {
         in.list(members -> members.list(Decoder::count));
         in.list(Token::read);
         in.count();
-        Encoder out = new Encoder().tag(Charter.FORMAT).number(Versions.FIRST);
+        Encoder out = new Encoder().tag(Charter.FORMAT).number(Versions.V4);
         out.raw(stored, 1, mapEnd - 1);
         out.number(0);
         out.raw(stored, mapEnd, stored.length - mapEnd);

@@ -30,8 +30,7 @@ class RestoreRulesTest {
 
     @Test
     void theLastReleasesCommandCanBackUpARaisedCluster() {
-        byte[] whole =
-                new Manifest(5, Instant.EPOCH, manifest.charter(), List.of(), Versions.SECOND, List.of()).encode();
+        byte[] whole = new Manifest(5, Instant.EPOCH, manifest.charter(), List.of(), Versions.V5, List.of()).encode();
         // It writes no audit log, which is the last byte before the digest.
         byte[] body = Arrays.copyOf(whole, whole.length - 33);
         byte[] old = ByteBuffer.allocate(whole.length - 1)

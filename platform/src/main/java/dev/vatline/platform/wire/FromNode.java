@@ -2,8 +2,6 @@ package dev.vatline.platform.wire;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Limits;
-import dev.vatline.base.Versions;
 import org.jspecify.annotations.Nullable;
 
 /** What a node says to a client, one to a packet. */
@@ -33,7 +31,7 @@ public sealed interface FromNode {
      * @param fingerprint differs between a cluster and one that is restored from its backup
      * @param map null unless it is newer than the client's
      * @param version the one that this connection speaks: the cluster's, or the client's newest if that is older
-     * @param mostPacketBytes the largest request that this node reads. Version 4 does not say.
+     * @param mostPacketBytes the largest request that this node reads.
      */
     record Welcome(int node, long fingerprint, @Nullable ClusterMap map, int version, int mostPacketBytes)
             implements FromNode {
@@ -41,10 +39,8 @@ public sealed interface FromNode {
             out.number(node)
                     .number(fingerprint)
                     .optional(map, ClusterMap::write)
-                    .number(version);
-            if (version >= Versions.SECOND) {
-                out.number(mostPacketBytes);
-            }
+                    .number(version)
+                    .number(mostPacketBytes);
         }
 
         private static Welcome read(Decoder in) {
@@ -52,8 +48,7 @@ public sealed interface FromNode {
             long fingerprint = in.number();
             ClusterMap map = in.optional(ClusterMap::read);
             int version = in.count();
-            return new Welcome(
-                    node, fingerprint, map, version, version >= Versions.SECOND ? in.count() : Limits.PACKET_BYTES);
+            return new Welcome(node, fingerprint, map, version, in.count());
         }
     }
 

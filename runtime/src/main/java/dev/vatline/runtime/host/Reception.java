@@ -5,7 +5,6 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.base.Versions;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
@@ -320,9 +319,7 @@ record Reception(
         Refusals.checkName("program", program);
         String detail = version.map(number -> "to version " + number).orElse("");
         Host shard = hosts.shardOf(program);
-        var reverted = may(Role.ADMINISTER) || hosts.topology().clusterVersion() < Versions.SECOND
-                ? shard.revert(program, version)
-                : shard.revertToIsolated(program, version);
+        var reverted = may(Role.ADMINISTER) ? shard.revert(program, version) : shard.revertToIsolated(program, version);
         return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
     }
 

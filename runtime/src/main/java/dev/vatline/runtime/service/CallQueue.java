@@ -9,7 +9,6 @@ import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
-import dev.vatline.base.Versions;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
@@ -371,8 +370,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         List<Long> workers = new ArrayList<>(overruns.getOrDefault(number, List.of()));
         switch (notice) {
             case OVERRUNS -> {
-                // Release 0.4.0 would never let the lane go on.
-                if (ServiceProgram.cluster().clusterVersion() >= Versions.SECOND && calls.containsKey(number)) {
+                if (calls.containsKey(number)) {
                     workers.add(worker);
                     setOverruns(number, workers);
                     silentTicks.put(worker, 0);

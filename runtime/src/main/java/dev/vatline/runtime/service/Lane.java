@@ -5,7 +5,6 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.base.CallId;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
@@ -64,17 +63,12 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
-        // An id shows that the version has been raised, which a restored node may have yet to hear.
-        if (id != null || receipt != null || ServiceProgram.cluster().clusterVersion() >= Versions.SECOND) {
-            UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
-            Service queue = receipt == null ? service : receipt;
-            queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
-            // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
-            if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
-                receipts.put("", queue.receipt());
-            }
-        } else {
-            service.accept(lane, Packed.of(message, scope), answer.resolver());
+        UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
+        Service queue = receipt == null ? service : receipt;
+        queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+        // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
+        if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
+            receipts.put("", queue.receipt());
         }
         return Outcomes.of(answer.promise(), scope);
     }

@@ -29,10 +29,10 @@ public interface Service extends Remote {
 
     Promise<Void> configure(ServicePolicy policy);
 
-    /** It also lets the service notice a move. A node of release 0.4.0 would not know another method for that. */
+    /** It also lets the service notice a move. */
     Promise<ServiceInfo> describe();
 
-    /** From a {@link Lane}, while the cluster is at version 4. */
+    /** Only a call that was saved at cluster version 4 comes here. */
     void accept(String lane, Packed message, Resolver<Object> answer);
 
     /** From a {@link Lane}, which a refusal breaks. */

@@ -1,6 +1,6 @@
 package dev.vatline.runtime.program;
 
-import static dev.vatline.base.Versions.SECOND;
+import static dev.vatline.base.Versions.V5;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -231,7 +231,7 @@ class UntypedRecordsTest {
 
     @Test
     void oneThatAVatGaveToAConstructorIsMigrated() {
-        long holder = bench.construct("app.A", blueprintAt(SECOND));
+        long holder = bench.construct("app.A", blueprintAt(V5));
         switchAt(100, CENTS);
 
         assertThat(show(bench.ask(holder, "kept"))).isEqualTo("[Money[amount=500]]");
@@ -240,8 +240,7 @@ class UntypedRecordsTest {
     /** Release 0.4.0 chooses among constructors by comparing all the bytes. */
     @Test
     void aBlueprintNamesNoClassesBeforeTheRaise() {
-        assertThat(blueprintAt(SECOND - 1))
-                .isEqualTo(Values.message(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
+        assertThat(blueprintAt(V5 - 1)).isEqualTo(Values.message(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
     }
 
     @Test

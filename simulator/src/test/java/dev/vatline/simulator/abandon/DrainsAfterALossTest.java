@@ -3,25 +3,21 @@ package dev.vatline.simulator.abandon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.diagnosis.Probe;
-import dev.vatline.node.diagnosis.SurplusKernels;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** At cluster version 4, a vat that the south made cannot move once that is abandoned, so a drain must not wait for its kernel to be retired. */
+/** Which kernels a drain retires, after a region's loss and after an interruption. */
 class DrainsAfterALossTest {
-    private final Site site =
-            new Site(World.plan().replicas(1).clusterVersion(4).start());
+    private final Site site = new Site(World.plan().replicas(1).start());
     private final World world = site.world;
 
     @Test
-    void onceTheVersionIsRaisedItRetiresItsOwn() {
+    void aDrainRetiresAKernelThatHasAVatWhichALostKernelMade() {
         bringFromTheSouth("visitor", 4);
         site.abandonTheSouth();
-        site.raiseVersion();
         site.repair();
 
         List<Integer> surplus = surplusWithout("west-1");
@@ -31,22 +27,6 @@ class DrainsAfterALossTest {
         assertThat(surplus).containsExactly(4);
         world.runUntil(() -> world.map().hasRemoved("west-1") && world.map().isRetired(4));
         assertThat(site.writeFrom(1, "visitor", "first")).containsExactly("first");
-    }
-
-    @Test
-    void aDrainRetiresAnotherKernelThanItsOwnIfThatHasSuchAVat() {
-        bringFromTheSouth("visitor", 4);
-        site.create("native", 3);
-        assertThat(surplusWithout("west-1")).containsExactly(4);
-        site.abandonTheSouth();
-
-        List<Integer> surplus = surplusWithout("west-1");
-        site.amend(new Amendment.Drain("west-1"));
-        site.amend(new Amendment.Retire(surplus, ""));
-
-        assertThat(surplus).containsExactly(3);
-        world.runUntil(() -> world.map().hasRemoved("west-1") && world.map().isRetired(3));
-        assertThat(site.writeFrom(0, "visitor", "first")).containsExactly("first");
     }
 
     @Test
@@ -110,22 +90,12 @@ class DrainsAfterALossTest {
         world.run(Duration.ofSeconds(5));
     }
 
-    @Test
-    void itRetiresNoneIfAllHave() {
-        List.of(3, 4, 5).forEach(kernel -> bringFromTheSouth("visitor-" + kernel, kernel));
-        site.abandonTheSouth();
-
-        assertThat(surplusWithout("west-1")).isEmpty();
-        assertThat(surplusWithout("east-1")).containsExactly(1);
-    }
-
     private void bringFromTheSouth(String name, int kernel) {
         site.create(name, kernel + 3);
         site.move(name, kernel);
     }
 
     private List<Integer> surplusWithout(String node) {
-        return SurplusKernels.without(
-                node, world.leaderOf(0).charter(), () -> new Probe(world.operator("east"), world::await, (_, _) -> {}));
+        return world.leaderOf(0).charter().kernelsTooManyWithout(node);
     }
 }

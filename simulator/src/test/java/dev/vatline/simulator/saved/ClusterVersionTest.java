@@ -31,7 +31,7 @@ class ClusterVersionTest {
         try (var cluster = SavedCluster.replicated(data, NOW)) {
             cluster.settle();
 
-            assertThat(cluster.charters().map(Charter::clusterVersion)).containsOnly(Versions.FIRST);
+            assertThat(cluster.charters().map(Charter::clusterVersion)).containsOnly(Versions.V4);
         }
     }
 

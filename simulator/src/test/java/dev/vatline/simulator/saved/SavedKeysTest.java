@@ -199,7 +199,7 @@ class SavedKeysTest {
     }
 
     private static SavedCluster raised(SavedCluster cluster) {
-        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.SECOND)));
+        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V5)));
         cluster.settle();
         return cluster;
     }

@@ -96,7 +96,7 @@ class SavedSpreadTest {
     void exportsOldRowsThatThisReleaseCopiedFromAStoppedKernel(@TempDir Path copy) throws IOException {
         SavedFolders.copy("format-3-backup", copy);
         byte[] manifest = Files.readAllBytes(copy.resolve("manifest"));
-        manifest["vatline backup\n".length() + 1] = Versions.FIRST;
+        manifest["vatline backup\n".length() + 1] = Versions.V4;
         int digested = manifest.length - 32;
         ByteBuffer.wrap(manifest).put(digested, Tokens.sha256(Arrays.copyOf(manifest, digested)));
         Files.write(copy.resolve("manifest-stopped"), manifest);

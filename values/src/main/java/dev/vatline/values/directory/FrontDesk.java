@@ -63,7 +63,7 @@ public interface FrontDesk extends Remote {
     /** Their names. */
     Promise<List<String>> services();
 
-    /** The same, with one part for each kernel that keeps names, so that none waits for another. Release 0.4.0 lacks this. */
+    /** The same, with one part for each kernel that keeps names, so that none waits for another. */
     Promise<List<Promise<List<String>>>> servicesByKernel();
 
     WorkerDesk joinService(String name);
@@ -109,7 +109,7 @@ public interface FrontDesk extends Remote {
     /** A reference that {@link #keepShown} has kept for the caller's holder, by its name with its mark. */
     Remote shown(String name);
 
-    /** The cluster's time, by which a command dates its JSON. Release 0.4.0 lacks this. */
+    /** The cluster's time, by which a command dates its JSON. */
     Promise<Long> nowMillis();
 
     /** Tickets of the caller's own kernel, for the caller's holder. They last as long as a key, but from one to ten minutes. */

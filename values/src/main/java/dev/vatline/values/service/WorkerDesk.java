@@ -51,7 +51,7 @@ public interface WorkerDesk extends Remote {
         }
     }
 
-    /** What a worker says of a call without ending an attempt. It goes as a report with the number negated, which release 0.4.0 ignores. */
+    /** What a worker says of a call without ending an attempt. It goes as a report with the number negated. */
     enum Notice {
         /** An attempt has timed out, and still runs. */
         OVERRUNS,
