@@ -97,7 +97,7 @@ class AbandonedRelaysTest {
         client.ask(cy, "again 2");
         pause();
 
-        assertThat(script.seen).containsExactly("m 0", "m 2");
+        assertThat(script.seen).containsExactly("m 0", "m 1", "m 2");
     }
 
     @Test
@@ -116,16 +116,6 @@ class AbandonedRelaysTest {
         callByTheOldWay(cy, made.promise(), LOST, RELAY);
         abandonAndRepair(false);
         script.rig.clock.runFor(HELD_MILLIS / 2);
-
-        assertNothingOvertakes(cy);
-    }
-
-    @Test
-    void aProgramThatRenewsDoesNotOvertakeTheCall() {
-        keepAfterUse(true);
-        long cy = cy(RELAY, LOST);
-        callByTheOldWay(cy, cy, LOST, RELAY);
-        abandonAndRepair(false);
 
         assertNothingOvertakes(cy);
     }
@@ -175,7 +165,6 @@ class AbandonedRelaysTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRenewalMendsItsReferenceWhileTheCallIsUnderWay(boolean restarts) {
-        script.rig.raiseVersion();
         keepAfterUse(true);
         long cy = cy(RELAY, LOST);
         callByTheOldWay(cy, cy, LOST, RELAY);
@@ -196,7 +185,6 @@ class AbandonedRelaysTest {
 
     @Test
     void theRenewalsOfSeveralVatsWaitTogether() {
-        script.rig.raiseVersion();
         keepAfterUse(true);
         long cy = cy(RELAY, LOST);
         long dan = script.vat("dan", BOBS);
@@ -234,7 +222,6 @@ class AbandonedRelaysTest {
     }
 
     private long loseAnotherWhileARenewalWaits() {
-        script.rig.raiseVersion();
         keepAfterUse(true);
         long cy = cy(RELAY, LOST);
         callByTheOldWay(cy, cy, LOST, RELAY);

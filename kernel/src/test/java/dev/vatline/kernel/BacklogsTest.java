@@ -6,7 +6,6 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
@@ -24,7 +23,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
 class BacklogsTest {
@@ -106,10 +104,8 @@ class BacklogsTest {
         script.finish();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V4, Versions.V5})
-    void allObjectsWhoseCallsFollowedALostPromiseAreWoken(int version) {
-        raiseTo(version);
+    @Test
+    void allObjectsWhoseCallsFollowedALostPromiseAreWoken() {
         long carol = script.vat("carol", 2);
         long pool = script.vat("pool", 1);
         long[] pools = LongStream.range(0, 70)
@@ -130,20 +126,9 @@ class BacklogsTest {
         script.finish();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V4, Versions.V5})
-    void manyCallsThatFollowALostOneAreStranded(int version) {
-        strandFollowers(version, version >= Versions.V5);
-    }
-
     @Test
-    @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
-    void itStrandsFollowersInShortStepsBeforeTheRaise() {
-        strandFollowers(Versions.V4, true);
-    }
+    void manyCallsThatFollowALostOneAreStranded() {
 
-    private void strandFollowers(int version, boolean hasBudget) {
-        raiseTo(version);
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
         script.on(
@@ -157,7 +142,7 @@ class BacklogsTest {
         script.rig.network.freeze(1, 2, 1_000_000);
         IntStream.range(0, MANY / 500).forEach(_ -> client.ask(ann, "introduce", carol, bob));
         script.rig.clock.runFor(5000);
-        Machine machine = hasBudget ? withinBudget(2) : script.rig.machines.get(2);
+        Machine machine = withinBudget(2);
         assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -167,21 +152,14 @@ class BacklogsTest {
         assertThat(script.seen).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {Versions.V4, Versions.V5})
-    void manyCallsThatWereRelayedToALostKernelAreStrandedThoughTheLeaderChanges(int version) {
-        strandRelayedCalls(version, version >= Versions.V5);
-    }
-
     @Test
-    @ExpectedToFail(value = "version 4 strands them all in one step", withExceptions = AssertionError.class)
-    void itStrandsRelayedCallsInShortStepsBeforeTheRaise() {
-        strandRelayedCalls(Versions.V4, true);
+    void manyCallsThatWereRelayedToALostKernelAreStrandedThoughTheLeaderChanges() {
+        strandRelayedCalls();
     }
 
     @Test
     void soItDoesInStepsThatAreAsLongAsANodes() {
-        relayManyCalls(Versions.V5);
+        relayManyCalls();
         Machine machine = withinBudget(2);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -192,8 +170,7 @@ class BacklogsTest {
         assertThat(count(machine, Space.PARKED)).isZero();
     }
 
-    private void relayManyCalls(int version) {
-        raiseTo(version);
+    private void relayManyCalls() {
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);
         client.ask(bob, "keep", carol);
@@ -206,9 +183,9 @@ class BacklogsTest {
         script.rig.clock.runFor(30_000);
     }
 
-    private void strandRelayedCalls(int version, boolean hasBudget) {
-        relayManyCalls(version);
-        Machine machine = hasBudget ? withinBudget(2) : script.rig.machines.get(2);
+    private void strandRelayedCalls() {
+        relayManyCalls();
+        Machine machine = withinBudget(2);
         assertThat(count(machine, Space.PARKED)).isGreaterThanOrEqualTo(MANY);
 
         machine.use(kernel -> kernel.abandon(1, true));
@@ -247,7 +224,6 @@ class BacklogsTest {
 
     @Test
     void manyWaitsForRoomMoveWithTheirVatAndEndInTheirOrder() {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long sink = script.vat("sink", 0);
         Act.MakePromise queue = waitForRoom(ann);
@@ -275,7 +251,6 @@ class BacklogsTest {
 
     @Test
     void theWaitsForRoomOfAVatThatWasLostInMidMoveGo() {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         var _ = waitForRoom(ann);
         Machine source = withinBudget(1);
@@ -294,20 +269,7 @@ class BacklogsTest {
     }
 
     @Test
-    void beforeVersionFiveTheirVatStaysWhereItIs() {
-        long ann = script.vat("ann", 1);
-        Act.MakePromise queue = waitForRoom(ann);
-
-        assertThat(client.await(script.move(ann, 1, 2)).toString()).contains("MoveFailed", "waits for room");
-
-        client.resolve(queue, script.vat("sink", 0));
-        script.settle();
-        assertThat(script.seen).hasSize(MANY);
-    }
-
-    @Test
     void aTurnCancelsManyJoins() {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         Act.MakePromise queue = client.makePromise();
         List<Long> joins = new ArrayList<>();
@@ -330,7 +292,6 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 150, 300, 3000})
     void cancelledJoinsNeverRunAndLeaveNothingThoughTheirVatMoves(int movingMillis) {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long joiner = make(ann);
         Act.MakePromise queue = client.makePromise();
@@ -364,7 +325,6 @@ class BacklogsTest {
 
     @Test
     void aCallHasWaitedWhileTheStreamInItGrew() {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 1);
         long carol = script.vat("carol", 2);
         client.tell(carol, "park");
@@ -382,7 +342,6 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(strings = {"give", "hear"})
     void aVatThatHoldsALongStreamDoesNotReadItAll(String use) {
-        raiseTo(Versions.V5);
         long ann = script.vat("ann", 0);
         long carol = script.vat("carol", 1);
         long bob = script.vat("bob", 2);
@@ -415,7 +374,6 @@ class BacklogsTest {
 
     @Test
     void aClientWithManyLabelsComesBack() {
-        script.rig.raiseVersion();
         Caller first = script.caller(1, "worker", true);
         long object = first.export();
         IntStream.range(0, MANY).forEach(label -> first.send(new Act.Publish("label " + label, object)));
@@ -431,7 +389,6 @@ class BacklogsTest {
     @ParameterizedTest
     @ValueSource(strings = {"calm", "crash"})
     void callsOnItsManyObjectsWaitForTheirClaimsAndThenComeOnce(String meanwhile) {
-        script.rig.raiseVersion();
         int labels = 10_000;
         long ann = script.vat("caller", 2);
         script.on(
@@ -522,10 +479,6 @@ class BacklogsTest {
                 .get(id)
                 .use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
         script.settle();
-    }
-
-    private void raiseTo(int version) {
-        script.rig.machines.forEach(machine -> machine.use(kernel -> kernel.raiseVersion(version)));
     }
 
     private Machine withinBudget(int id) {

@@ -130,7 +130,6 @@ class CutOffKernelTest {
 
     @Test
     void aStepThatAwaitsAPromiseDoesNotWaitForTheKernelThatPassedItOn() {
-        script.rig.raiseVersion();
         Act.MakePromise made = client.makePromise();
         script.on("hand", play -> play.tell(play.argument(0), "wait", play.argument(1)));
         script.on("wait", play -> {
@@ -150,7 +149,6 @@ class CutOffKernelTest {
     @ParameterizedTest
     @ValueSource(strings = {"handOn", "crash", "move", "lateOutcome"})
     void suchAStepRunsOnceAndLeavesNothing(String twist) {
-        script.rig.raiseVersion();
         Act.MakePromise made = client.makePromise();
         script.on(
                 "hand", play -> play.tell(play.argument(0), twist.equals("handOn") ? twist : "wait", play.argument(1)));

@@ -6,7 +6,6 @@ import dev.vatline.wire.session.Fingerprint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FingerprintTest {
     /** A client of 0.4.0 sends zero for {@code own}, unless it passes objects or promises of its own. */
@@ -22,16 +21,6 @@ class FingerprintTest {
     void withoutShapesOnlyARetryIsRecognised(long firstOwn, long laterHash, long laterOwn, Fingerprint.Match match) {
         assertThat(new Fingerprint(1, firstOwn, true).compare(new Fingerprint(laterHash, laterOwn, true), false))
                 .isEqualTo(match);
-    }
-
-    /** It gave such a promise a number of its process, whatever the value. */
-    @Test
-    @ExpectedToFail(
-            value = "0.4.0 sends the same for a promise with another value",
-            withExceptions = AssertionError.class)
-    void anEarlierClientsRetryWithADecidedPromiseIsRecognised() {
-        assertThat(new Fingerprint(1, 7, true).compare(new Fingerprint(1, 9, true), false))
-                .isEqualTo(Fingerprint.Match.SAME);
     }
 
     @Test

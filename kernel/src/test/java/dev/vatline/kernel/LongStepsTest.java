@@ -22,7 +22,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All that a step touches stays in the heap until its batch ends, so no step may grow with what a vat has saved. */
 class LongStepsTest {
@@ -56,20 +55,7 @@ class LongStepsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCutIsWithinTheLimitOnSeamsThoughManyComeAfterItsVatHasStopped(boolean areItsOwn) {
-        script.rig.raiseVersion();
         cutAfterManySeams(areItsOwn, Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void beforeTheRaiseSuchAVatStillMoves(boolean areItsOwn) {
-        cutAfterManySeams(areItsOwn, Long.MAX_VALUE);
-    }
-
-    @Test
-    @ExpectedToFail(value = "version 4 hands over all seams in one step", withExceptions = AssertionError.class)
-    void andItsCutIsWithinTheLimit() {
-        cutAfterManySeams(true, Caps.DEFAULT.forHeap(20 << 20, 1).seamsAtOnce());
     }
 
     private void cutAfterManySeams(boolean areItsOwn, long budgetRows) {
@@ -109,7 +95,6 @@ class LongStepsTest {
 
     @Test
     void keptChainsTakeInNoAnswersOnceTheirVatHasStopped() {
-        script.rig.raiseVersion();
         long ann = script.vat("ann", 1);
         long carol = script.vat("carol", 1);
         script.on("trip", play -> play.returns(Errors.notCallable().asRan()));

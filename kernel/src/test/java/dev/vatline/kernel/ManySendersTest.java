@@ -54,7 +54,7 @@ class ManySendersTest {
     void aPausingVatStillAnswersAndMovesAndRegainsItsSpeedOnceItsFloodIsReleased() {
         script.on("pump", play -> {
             send(play);
-            if (sends < 300) {
+            if (sends + 1 < 300) {
                 pumpAgain(play, play.makeObject());
             }
         });
@@ -74,7 +74,6 @@ class ManySendersTest {
 
     @Test
     void aCallThatSendsNothingDoesNotWaitForTheSlowedWorkersAheadOfIt() {
-        script.rig.raiseVersion();
         script.on("work", this::send);
         script.on(
                 "hire",
@@ -96,7 +95,7 @@ class ManySendersTest {
     }
 
     private void send(Play play) {
-        sends++;
+        play.delivery.whenSaved(() -> sends++);
         play.act(new Act.Send(play.argument(0), padded("m", SEND_BYTES), Names.NONE));
     }
 

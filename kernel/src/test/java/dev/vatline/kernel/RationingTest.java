@@ -29,7 +29,6 @@ class RationingTest {
     private int sends;
 
     RationingTest() {
-        script.rig.raiseVersion();
         script.on("work", this::send);
         script.on(
                 "hire",

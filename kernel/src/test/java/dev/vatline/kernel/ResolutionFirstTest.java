@@ -119,9 +119,15 @@ class ResolutionFirstTest {
         Space.TICKETS.forEach(
                 script.rig.machines.getFirst().rows,
                 (key, _) -> answers.add(new Repair.Answer(Names.NONE, key.major())));
-        assertThat(answers).hasSize(1);
+        assertThat(answers)
+                .as("the copy's ticket, and its room of the same number")
+                .hasSize(2)
+                .containsOnly(answers.getFirst());
 
-        script.rig.machines.getFirst().use(kernel -> kernel.repair(new Repair.Batch(0, 1, answers, false)));
+        script.rig
+                .machines
+                .getFirst()
+                .use(kernel -> kernel.repair(new Repair.Batch(0, 1, answers.subList(0, 1), false)));
         client.resolve(made, bob);
         script.settle();
         client.resolve(dam, ann);

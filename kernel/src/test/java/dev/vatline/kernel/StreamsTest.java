@@ -44,7 +44,6 @@ class StreamsTest {
 
         Press(Settings settings) {
             script = new Script(settings);
-            script.rig.raiseVersion();
             client = script.client;
             reader = script.vat("reader", 2);
             script.on("promise", play -> {

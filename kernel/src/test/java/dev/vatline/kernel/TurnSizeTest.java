@@ -145,24 +145,7 @@ class TurnSizeTest {
 
     @Test
     void aTurnJustWithinTheLimitIsDeliveredInShortSteps() {
-        script.rig.raiseVersion();
-        deliverInShortSteps();
-    }
 
-    @Test
-    @ExpectedToFail(value = "version 4 delivers a turn's calls in one step", withExceptions = AssertionError.class)
-    void soIsItBeforeTheRaise() {
-        deliverInShortSteps();
-    }
-
-    @Test
-    void beforeTheRaiseItIsStillDeliveredWhole() {
-        share("promises", script.vat("owner", 1), 120);
-
-        assertThat(script.seen).hasSize(120);
-    }
-
-    private void deliverInShortSteps() {
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
         prepare("promises", owner);
@@ -197,7 +180,6 @@ class TurnSizeTest {
     }
 
     private void takeRepliesWithin(int rows) {
-        script.rig.raiseVersion();
         long owner = script.vat("owner", 1);
         Machine machine = script.rig.machines.get(1);
         // A packet is taken whole, and its link's grant bounds it. The turn has 12,000 copies, each with several rows.

@@ -74,7 +74,9 @@ class UnsettledMovesTest {
         for (int millis = 0; millis < 2000 && script.kernel(2).census().tickets() == tickets; millis++) {
             script.rig.clock.runFor(1);
         }
-        assertThat(script.kernel(2).census().tickets()).isEqualTo(tickets + 1);
+        assertThat(script.kernel(2).census().tickets())
+                .as("the copy's ticket, and its room")
+                .isEqualTo(tickets + 2);
 
         script.rig.machines.get(2).use(kernel -> kernel.abandon(1, false));
         script.rig.clock.runFor(3 * HELD_MILLIS);

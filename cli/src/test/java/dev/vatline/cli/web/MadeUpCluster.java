@@ -62,7 +62,7 @@ final class MadeUpCluster {
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
                         .toList(),
-                Versions.V4);
+                Versions.V5);
     }
 
     static AdminReply.Reports withoutAsia(long seconds) {
@@ -122,7 +122,7 @@ final class MadeUpCluster {
                 DiskReport.NONE,
                 new ClockReport(true, false, 0, List.of()),
                 new Activity(List.of(workload(id)), List.of()),
-                new VersionReport(Versions.V4, Versions.V4),
+                new VersionReport(Versions.V5, Versions.V5),
                 Optional.empty(),
                 Optional.empty());
     }

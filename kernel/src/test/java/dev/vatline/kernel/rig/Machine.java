@@ -199,7 +199,8 @@ public final class Machine {
         kernel.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
         boolean small = rig.has(Weather.SMALL_BUDGETS);
         boolean more = kernel.work(isCrawling ? 1 : small ? rig.dice.nextInt(1, 5) : 1000);
-        if (isCrawling || kernel.shouldSeal()) {
+        // A timer that is nearly due is polled while the wall clock stands still, and that must commit nothing.
+        if ((isCrawling && more) || kernel.shouldSeal()) {
             seal();
         }
         long dueMillis = more ? (isCrawling ? 1 : small ? rig.dice.nextInt(3) : 0) : kernel.millisUntilDue();

@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A promise breaks for Ann, since at cluster version 4 its answer would have to find her through a lost kernel. Her calls still wait in it. */
+/** A repair breaks a promise for Ann alone. Her calls still wait in it. */
 class BrokenForOneHolderTest {
     private static final int CALLS = 5_000;
 
@@ -58,7 +58,7 @@ class BrokenForOneHolderTest {
         }
     }
 
-    private final Site site = Site.smallAtVersionFour();
+    private final Site site = Site.small();
 
     @Test
     void aNewCopyOfItDoesNotLetHerOvertakeThem() {
@@ -86,8 +86,9 @@ class BrokenForOneHolderTest {
         Deferred<Caller> later = site.client.newPromise();
         site.client.await(ann.callOn(later.promise()));
         site.move("ann", 1);
-        assertThat(site.abandonTheSouth().keptEntries()).isOne();
-        site.raiseVersion();
+        site.loseTheSouth();
+        site.breakPromisesInTheWest();
+        assertThat(site.repair().keptEntries()).isOne();
 
         later.resolver().resolve(ann);
         site.client.release(later.promise());

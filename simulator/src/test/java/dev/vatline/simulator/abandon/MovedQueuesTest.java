@@ -13,8 +13,6 @@ import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service or a feed moves while it is waited for, and then the kernel that it left goes down. */
@@ -25,10 +23,9 @@ class MovedQueuesTest {
 
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void idleWorkersGoOnServing(int version) {
-        Site site = version == 4 ? Site.smallAtVersionFour() : Site.small();
+    @Test
+    void idleWorkersGoOnServing() {
+        Site site = Site.small();
         String name = site.nameInShard(0);
         site.world.createService(name, ServicePolicy.DEFAULT);
         site.move(name, 2);

@@ -62,7 +62,7 @@ class ParkedOnABrokenPromiseTest {
         }
     }
 
-    private final Site site = Site.smallAtVersionFour();
+    private final Site site = Site.small();
     private final World world = site.world;
     private final Client client = site.client;
     private final Deferred<Listener> later = client.newPromise();
@@ -80,8 +80,9 @@ class ParkedOnABrokenPromiseTest {
         site.move("ann", 1);
         bob = client.await(ann.colleague());
         cy = client.await(ann.colleague());
-        site.abandonTheSouth();
-        site.raiseVersion();
+        site.loseTheSouth();
+        site.breakPromisesInTheWest();
+        site.repair();
         world.settle();
         assertThat(world.census().parkedTurns()).isOne();
     }

@@ -7,7 +7,11 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Salvage;
@@ -136,12 +140,6 @@ final class Site {
         return new Site(World.plan().nodesPerRegion(1).replicas(1).start());
     }
 
-    /** Here a repair breaks each promise for a vat that awaits it by way of a lost kernel. */
-    static Site smallAtVersionFour() {
-        return new Site(
-                World.plan().nodesPerRegion(1).replicas(1).clusterVersion(4).start());
-    }
-
     void raiseVersion() {
         amend(new Amendment.Raise(5));
         world.settle();
@@ -217,6 +215,23 @@ final class Site {
 
     Salvage.Report repair() {
         return tools.start().run(false);
+    }
+
+    /** Breaks the east's promises for the vats in the west, as a repair at cluster version 4 did if the south had made them. */
+    void breakPromisesInTheWest() {
+        List<Repair> repairs = new ArrayList<>();
+        Space.ENTRIES.forEach(
+                world.rows(1),
+                (entry, _) -> Space.WATCHERS.forEach(world.rows(0), (_, in) -> {
+                    if (Names.isPromise(entry.minor())) {
+                        repairs.add(new Repair.Tell(
+                                entry.major(), entry.minor(), Watcher.read(in).ticket()));
+                    }
+                }));
+        world.leaderOf(1).drivers().stream()
+                .filter(driver -> driver.id() == 1)
+                .forEach(driver -> driver.tell(kernel -> kernel.repair(new Repair.Batch(0, 1, repairs, false))));
+        world.run(Duration.ofSeconds(1));
     }
 
     /** Asks until the map agrees. */

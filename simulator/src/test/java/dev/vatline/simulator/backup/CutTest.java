@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.admin.AdminClient;
@@ -250,7 +251,7 @@ class CutTest {
 
     @Test
     void aClusterThatHasNotBeenRaisedIsBackedUpToo() {
-        World world = plan(1).clusterVersion(4).start();
+        World world = plan(1).clusterVersion(Versions.V5).start();
         new Market(world);
 
         Market.audit(plan(1).restoring(Backups.take(world, folder)).start());

@@ -8,6 +8,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Restore;
@@ -103,22 +104,22 @@ class RestoredClientsTest {
 
     @Test
     void itComesAgainWithTheSameId() {
-        assertKeepsItsId(5);
+        assertKeepsItsId(Versions.V6);
     }
 
     @Test
     void soDoesOneThatWasSentBeforeTheVersionWasRaised() {
-        assertKeepsItsId(4);
+        assertKeepsItsId(Versions.V5);
     }
 
     @Test
     void equalOneWayCallsToAServiceFromBeforeTheRaiseEachKeepAnIdOfTheirOwn() {
-        World world = World.plan().regions("east").clusterVersion(4).start();
+        World world = World.plan().regions("east").clusterVersion(Versions.V5).start();
         world.createService("till", ServicePolicy.DEFAULT);
         Client client = world.client("east");
         Ringer ringer = client.create("ringer", Ringer.class, Blueprint.of(TwiceRinger.class));
         client.await(ringer.ringTwice(client.await(client.lookup("till", Till.class))));
-        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(5))));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V6))));
         world.run(Duration.ofSeconds(5));
         Restore backup = Backups.take(world, folder);
 
@@ -228,7 +229,7 @@ class RestoredClientsTest {
 
     private World payAndRestore(World world, Client client, Payer payer) {
         Gate gate = client.await(client.create("gate", Gate.class, Blueprint.of(GatedCaller.class, payer)));
-        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(5))));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V6))));
         world.run(Duration.ofSeconds(5));
         Restore backup = Backups.take(world, folder);
         client.await(gate.open());

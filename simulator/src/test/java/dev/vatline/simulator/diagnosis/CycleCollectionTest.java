@@ -131,7 +131,7 @@ class CycleCollectionTest {
 
     @Test
     void onlyARingThatAnAbsentKernelHoldsOutlivesASearchWithoutIt() {
-        startWithLoneReplicas(5);
+        startWithLoneReplicas();
         Ring held = ringOf(0, 1);
         client.await(vats.get(2).hold(held, Ring.Grip.FIELD));
         client.release(held);
@@ -149,7 +149,7 @@ class CycleCollectionTest {
 
     @Test
     void aSearchNeedsNoLeaderOfTheMap() {
-        startWithLoneReplicas(5);
+        startWithLoneReplicas();
         Ring held = ringOf(1, 2);
         client.release(ringOf(1, 2));
         world.settle();
@@ -170,7 +170,7 @@ class CycleCollectionTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void aCallThatAnAbsentKernelIsRelayingKeepsItsRingAlive(int oldHome) {
-        startWithLoneReplicas(5);
+        startWithLoneReplicas();
         move("v2", oldHome);
         Ring member = ringOf(0, 2);
         move("v2", 1);
@@ -196,7 +196,7 @@ class CycleCollectionTest {
 
     @Test
     void aSearchFailsIfAnAbsentKernelIsHeardBeforeTheCut() {
-        startWithLoneReplicas(5);
+        startWithLoneReplicas();
         world.leaderOf(2).crash();
         boolean[] isBack = {false};
         Administration slow = (request, patience) -> {
@@ -215,14 +215,6 @@ class CycleCollectionTest {
         assertThat(probe.silentKernels())
                 .as("those that a finished search left out")
                 .isEmpty();
-    }
-
-    @Test
-    void atVersionFourEveryKernelMustAnswer() {
-        startWithLoneReplicas(4);
-        world.leaderOf(2).crash();
-
-        assertThatThrownBy(() -> collect(operator)).hasMessageContaining("every kernel must answer");
     }
 
     @Test
@@ -289,12 +281,11 @@ class CycleCollectionTest {
         makeVats();
     }
 
-    private void startWithLoneReplicas(int version) {
+    private void startWithLoneReplicas() {
         world = World.plan()
                 .regions("east")
                 .nodesPerRegion(4)
                 .replicas(1)
-                .clusterVersion(version)
                 .tuning(Tuning.DEFAULT.withoutDiversions())
                 .start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))

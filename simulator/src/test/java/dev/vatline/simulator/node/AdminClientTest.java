@@ -61,7 +61,7 @@ class AdminClientTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 5", "1, 4", "3, 4", "3, 5"})
+    @CsvSource({"1, 5", "1, 6", "3, 5", "3, 6"})
     void aSearchForCyclesOutlivesALostAnswer(int replicas, int version) {
         World other = World.plan()
                 .regions("east")

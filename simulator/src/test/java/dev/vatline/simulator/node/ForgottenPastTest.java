@@ -305,7 +305,7 @@ class ForgottenPastTest {
 
     @Test
     void norByAWitnessWhoseVolumeIsNotMounted() {
-        Map<SimulatedNode, Image> volume = goBackBesideAnEmptyWitness(5);
+        Map<SimulatedNode, Image> volume = goBackBesideAnEmptyWitness();
         assertNeverServes(0);
 
         putBack(volume);
@@ -313,23 +313,8 @@ class ForgottenPastTest {
     }
 
     @Test
-    void norByOneAtVersionFour() {
-        var _ = goBackBesideAnEmptyWitness(4);
-        assertNeverServes(0);
-    }
-
-    @Test
-    void atVersionFourADiskThatIsReplacedWhileTheKeeperServesNeedsNoCommand() {
-        startInTheEast(2, 4);
-        wipe(List.of(world.node("east-1")));
-        world.run(A_WHILE);
-
-        assertServesAfterAnOutage();
-    }
-
-    @Test
-    void norDoesAVolumeThatWasOnceNotMounted() {
-        startInTheEast(2, 4);
+    void aVolumeThatWasOnceNotMountedNeedsNoCommand() {
+        startInTheEast(2);
         world.node("east-1").crash();
         Map<SimulatedNode, Image> volume = saveDisks(List.of(world.node("east-1")));
         wipe(List.of(world.node("east-1")));
@@ -344,7 +329,7 @@ class ForgottenPastTest {
 
     @Test
     void theFolderBeneathThatVolumeVouchesForNothingOnceTheVolumeIsBack() {
-        startInTheEast(2, 4);
+        startInTheEast(2);
         List<SimulatedNode> witness = List.of(world.node("east-1"));
         Map<SimulatedNode, Image> volume = saveDisks(witness);
         wipe(witness);
@@ -361,21 +346,9 @@ class ForgottenPastTest {
     }
 
     @Test
-    void oneThatIsReplacedDuringAnOutageNeedsOneOverride() {
-        startInTheEast(2, 4);
-        world.losePower();
-        world.node("east-1").destroy();
-        putBack(Map.of());
-        override(0, "east");
-        world.run(A_WHILE);
-
-        assertServesAfterAnOutage();
-    }
-
-    @Test
     @ExpectedToFail(value = "that is just how the node would first start", withExceptions = AssertionError.class)
     void norByAnEmptyWitnessThatTheFolderNeverMet() {
-        startInTheEast(1, 5);
+        startInTheEast(1);
         new Operator(world, "east").amend(new Amendment.Add("east-1", "east", Host.addressOf("east-1")));
         world.run(A_WHILE);
         Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
@@ -388,8 +361,8 @@ class ForgottenPastTest {
     }
 
     /** Returns the witness's real folder. */
-    private Map<SimulatedNode, Image> goBackBesideAnEmptyWitness(int version) {
-        startInTheEast(2, version);
+    private Map<SimulatedNode, Image> goBackBesideAnEmptyWitness() {
+        startInTheEast(2);
         Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
         commitOnTheKeeper(1);
         Map<SimulatedNode, Image> volume = saveDisks(List.of(world.node("east-1")));
@@ -400,7 +373,7 @@ class ForgottenPastTest {
 
     @Test
     void aWitnessOnAReplacedDiskCountsOnceItIsAccepted() {
-        startInTheEast(2, 5);
+        startInTheEast(2);
         world.losePower();
         world.node("east-1").destroy();
         world.heal();
@@ -468,7 +441,7 @@ class ForgottenPastTest {
     @ParameterizedTest(name = "its map has changed: {0}, after {1} drains")
     @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
     void itAlsoStopsIfItsNodeHasSinceBeenDrained(boolean isChanged, int drains) {
-        startInTheEast(1, 5);
+        startInTheEast(1);
         SimulatedNode first = world.node("east-0");
         Image old = first.saveDisk();
         for (int i = 0; i < drains; i++) {
@@ -513,7 +486,7 @@ class ForgottenPastTest {
 
     @Test
     void soItDoesIfTheWitnessCanTellOnlyAnotherNodeWhichThenRestarts() {
-        startInTheEast(2, 5);
+        startInTheEast(2);
         growAndGoBack();
         world.node("east-1").restart();
         commitOnTheKeeper(40);
@@ -547,7 +520,7 @@ class ForgottenPastTest {
 
     @Test
     void soDoesAFolderThatAnEarlierReleaseWrote() {
-        startInTheEast(1, 4);
+        startInTheEast(1);
         world.node("east-0").crash();
         world.node("east-0").disk().storage().disk().delete("witnesses");
         world.node("east-0").disk().storage().disk().sync();
@@ -615,7 +588,7 @@ class ForgottenPastTest {
     @ParameterizedTest(name = "after {0} ms")
     @ValueSource(ints = {0, 5, 50, 250, 500, 505, 510, 520, 1000, 4000})
     void aPowerCutAsTheClusterGrowsStopsNothing(int millis) {
-        startInTheEast(1, 5);
+        startInTheEast(1);
         add("east-1");
         world.run(Duration.ofMillis(millis));
 
@@ -634,7 +607,7 @@ class ForgottenPastTest {
     }
 
     private void goBackToBeforeTheClusterGrew() {
-        startInTheEast(1, 5);
+        startInTheEast(1);
         growAndGoBack();
     }
 
@@ -654,13 +627,9 @@ class ForgottenPastTest {
         keeper.restart();
     }
 
-    private void startInTheEast(int nodes, int version) {
-        world = World.plan()
-                .regions("east")
-                .nodesPerRegion(nodes)
-                .replicas(1)
-                .clusterVersion(version)
-                .start();
+    private void startInTheEast(int nodes) {
+        world = World.plan().regions("east").nodesPerRegion(nodes).replicas(1).start();
+
         world.run(A_WHILE);
     }
 

@@ -3,6 +3,7 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
@@ -10,7 +11,6 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -20,7 +20,6 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.OverriddenIdsTest.Mint;
 import dev.vatline.simulator.node.OverriddenIdsTest.Press;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,29 +57,16 @@ class LostMapVersionsTest {
 
     @Test
     void oneCutLinkHoldsUpNoChangeAfterAnOutage() {
-        cutOneLinkAfterAnOutage(5);
+        cutOneLinkAfterAnOutage();
 
         issue("later");
 
         assertThat(hasToken(world.node("east-0"), "later")).isTrue();
     }
 
-    /** Release 0.4.0 answers a request that comes through a third node, but no ping. */
-    @Test
-    void atVersionFourTheNodeBehindItIsAskedInAWayThatTheLastReleaseAnswers() {
-        List<PeerMessage> diverted = cutOneLinkAfterAnOutage(4);
+    private void cutOneLinkAfterAnOutage() {
+        world = World.plan().regions("east").nodesPerRegion(4).start();
 
-        assertThat(diverted).hasAtLeastOneElementOfType(PeerMessage.Ask.class);
-        issue("later");
-    }
-
-    /** Returns what the map's leader has sent through third nodes. */
-    private List<PeerMessage> cutOneLinkAfterAnOutage(int version) {
-        world = World.plan()
-                .regions("east")
-                .nodesPerRegion(4)
-                .clusterVersion(version)
-                .start();
         operator = new Operator(world, "east");
         world.run(A_WHILE);
         world.losePower();
@@ -93,16 +79,7 @@ class LostMapVersionsTest {
         world.node("east-0").pause();
         world.run(Duration.ofSeconds(3));
         world.node("east-0").resume();
-        List<PeerMessage> diverted = new ArrayList<>();
-        world.network().tap((from, to, packet) -> {
-            if (from == world.node("east-0").host()
-                    && world.nodes().stream().anyMatch(node -> node.host() == to)
-                    && PeerMessage.decode(packet) instanceof PeerMessage.Diversion diversion) {
-                diverted.add(PeerMessage.decode(diversion.message()));
-            }
-        });
         world.run(A_WHILE.multipliedBy(4));
-        return diverted;
     }
 
     @ParameterizedTest(name = "{0}, {1} lost")
@@ -210,34 +187,35 @@ class LostMapVersionsTest {
 
     @Test
     void aNodeThatHadRaisedItsVersionDoesNotGoBack() {
-        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(4));
-        operator.amend(new Amendment.Raise(5));
+        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(Versions.V5));
+        operator.amend(new Amendment.Raise(Versions.V6));
         suffer(Loss.THE_ONLY_ONE_OLD);
         issue("later");
 
         away.restart();
         world.run(A_WHILE);
 
-        assertThat(away.charter().clusterVersion()).isEqualTo(5);
+        assertThat(away.charter().clusterVersion()).isEqualTo(Versions.V6);
     }
 
     /** The node that is down may have gone back to the last release. */
     @Test
     void theRaiseIsMadeAgainOnlyOnceEveryNodeIsUpAndOutlastsARestart() {
-        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(4));
-        operator.amend(new Amendment.Raise(5));
+        start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(Versions.V5));
+        operator.amend(new Amendment.Raise(Versions.V6));
         suffer(Loss.THE_ONLY_ONE_OLD);
         issue("later");
         world.node("west-1").crash();
         away.restart();
         world.run(A_WHILE);
-        assertThat(keepers.getFirst().charter().clusterVersion()).isEqualTo(4);
+        assertThat(keepers.getFirst().charter().clusterVersion()).isEqualTo(Versions.V5);
 
         world.losePower();
         world.heal();
         world.run(A_WHILE);
 
-        assertThat(world.nodes()).allMatch(node -> node.charter().clusterVersion() == 5 && hasToken(node, "later"));
+        assertThat(world.nodes())
+                .allMatch(node -> node.charter().clusterVersion() == Versions.V6 && hasToken(node, "later"));
     }
 
     private void start(Loss loss) {

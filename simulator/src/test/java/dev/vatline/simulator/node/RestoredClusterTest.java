@@ -39,7 +39,7 @@ class RestoredClusterTest {
                 _ -> new Connection.Listener() {
                     @Override
                     public void received(Connection connection, byte[] packet) {
-                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V4, 0).encode());
+                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0).encode());
                     }
 
                     @Override

@@ -224,13 +224,12 @@ class WrongFolderTest {
     }
 
     /** Its only old node is away just when the move would end. */
-    @ParameterizedTest(name = "version {0}")
-    @ValueSource(ints = {4, 5})
-    void aMoveThatCannotGoBackYetDoesNotEnd(int version) {
-        start(World.plan().clusterVersion(version).nodesPerRegion(2).replicas(1), 2);
+    @Test
+    void aMoveThatCannotGoBackYetDoesNotEnd() {
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode source = world.leaderOf(kernel);
         SimulatedNode target = world.leaderOf(kernel + 1);
-        Image real = moveWithNoWayBack(source, target, version);
+        Image real = moveWithNoWayBack(source, target);
 
         putBack(List.of(), List.of());
         assertThat(world.leaderOf(kernel).name()).isEqualTo(source.name());
@@ -241,28 +240,17 @@ class WrongFolderTest {
 
     @Test
     void itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
-        putTheRealFolderBackFirst(5);
-    }
 
-    @Test
-    @ExpectedToFail(
-            value = "version 4 records no folders, so its log hands it over",
-            withExceptions = AssertionError.class)
-    void soItDoesAtVersionFour() {
-        putTheRealFolderBackFirst(4);
-    }
-
-    private void putTheRealFolderBackFirst(int version) {
-        start(World.plan().clusterVersion(version).nodesPerRegion(2).replicas(1), 2);
+        start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode target = world.leaderOf(kernel + 1);
 
-        putBack(target, moveWithNoWayBack(world.leaderOf(kernel), target, version));
+        putBack(target, moveWithNoWayBack(world.leaderOf(kernel), target));
 
         assertThat(serves()).isTrue();
     }
 
     /** Returns the target's real folder. */
-    private Image moveWithNoWayBack(SimulatedNode source, SimulatedNode target, int version) {
+    private Image moveWithNoWayBack(SimulatedNode source, SimulatedNode target) {
         target.crash();
         new Operator(world, "east").amend(new Amendment.Drain(source.name()));
         world.runUntil(() -> !seat().leaving().isEmpty());
@@ -276,7 +264,7 @@ class WrongFolderTest {
         source.restart();
         assertThat(world.runUntil(() -> target.drivers().stream().anyMatch(each -> each.id() == kernel), A_WHILE))
                 .as("it is handed over")
-                .isEqualTo(version == 4);
+                .isFalse();
         source.crash();
         outside.mend();
         world.run(A_WHILE);
@@ -368,10 +356,9 @@ class WrongFolderTest {
         assertServes();
     }
 
-    @ParameterizedTest(name = "version {0}")
-    @ValueSource(ints = {4, 5})
-    void aDrainOntoReplacedDisksEndsOnceOneIsAccepted(int version) {
-        start(World.plan().clusterVersion(version), 3);
+    @Test
+    void aDrainOntoReplacedDisksEndsOnceOneIsAccepted() {
+        start(World.plan(), 3);
         Operator operator = new Operator(world, "east");
         for (String name : List.of("west-1", "west-2")) {
             var _ = restartOnEmptyFolders(List.of(world.node(name)));
@@ -381,12 +368,10 @@ class WrongFolderTest {
         operator.amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
         world.run(A_WHILE);
         operator.amend(new Amendment.Drain("west-0"));
-        if (version == 5) {
-            world.losePower();
-            putBack(List.of(), List.of());
-            assertThat(seat().replicas()).map(world.nodes()::get).contains(world.node("west-0"));
-            assertThat(operator.health().problems().getFirst()).contains("vatline nodes accept west-1");
-        }
+        world.losePower();
+        putBack(List.of(), List.of());
+        assertThat(seat().replicas()).map(world.nodes()::get).contains(world.node("west-0"));
+        assertThat(operator.health().problems().getFirst()).contains("vatline nodes accept west-1");
 
         assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Accept("nobody"))))
                 .isEqualTo(new AdminReply.Refused("the cluster has no node named nobody"));
@@ -394,7 +379,7 @@ class WrongFolderTest {
 
         operator.await(reports -> reports.map().hasRemoved("west-0"));
         assertThat(count(2)).isEqualTo(2);
-        assertThat(operator.health().nodesOnNewFolders()).isEqualTo(version == 5 ? List.of("west-2") : List.of());
+        assertThat(operator.health().nodesOnNewFolders()).isEqualTo(List.of("west-2"));
     }
 
     /** The target's word that it has the kernel is on its way to the map when it restarts. */

@@ -25,13 +25,13 @@ class ClusterVersionTest {
     Path data;
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2-in-flight", "format-3-in-flight"})
-    void aClusterFromBeforeThereWereVersionsHasTheFirst(String name) throws IOException {
+    @ValueSource(strings = {"format-2-in-flight", "format-3-in-flight", "format-4-services"})
+    void aClusterOfAnyReleaseBeforeTheLastOpensAtVersionFive(String name) throws IOException {
         SavedFolders.copy(name, data);
         try (var cluster = SavedCluster.replicated(data, NOW)) {
             cluster.settle();
 
-            assertThat(cluster.charters().map(Charter::clusterVersion)).containsOnly(Versions.V4);
+            assertThat(cluster.charters().map(Charter::clusterVersion)).containsOnly(Versions.V5);
         }
     }
 

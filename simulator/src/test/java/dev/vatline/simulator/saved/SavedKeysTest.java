@@ -10,10 +10,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Failure.Certainty;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
-import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.charter.Amendment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,12 +49,13 @@ class SavedKeysTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aSetOfAlikeItemsCannotBeComparedAndNeverRunsAgain(boolean areKnown, @TempDir Path data) throws IOException {
+    void anotherSetOfAlikeItemsCannotBeComparedAndNeverRunsAgain(boolean areKnown, @TempDir Path data)
+            throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
                 Client client = open(cluster)) {
-            assertReused(client, net(client, areKnown, "ab", "bc"), Certainty.UNKNOWN);
+
             assertReused(client, net(client, areKnown, "ac", "bb"), Certainty.UNKNOWN);
             assertReused(client, net(client, areKnown, "bc", "ab"), Certainty.UNKNOWN);
             assertThat(client.await(book(client, 'a').net(Set.of()))).isEqualTo(2);
@@ -69,24 +67,8 @@ class SavedKeysTest {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
-                Client client = open(raised(cluster))) {
-            assertReused(client, net(client, true, "ac", "bb"), Certainty.UNKNOWN);
-            Promise<Integer> retry = net(client, true, "ab", "bc");
-            cluster.runUntil(retry::isSettled);
-
-            assertThat(retry.failure()).isEmpty();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "version 4 cannot compare the orders, so the retry gets UNKNOWN",
-            withExceptions = AssertionError.class)
-    void soDoesItBeforeTheRaise(@TempDir Path data) throws IOException {
-        SavedFolders.copy("format-2-keys", data);
-        try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
-                        .adopt();
                 Client client = open(cluster)) {
+            assertReused(client, net(client, true, "ac", "bb"), Certainty.UNKNOWN);
             Promise<Integer> retry = net(client, true, "ab", "bc");
             cluster.runUntil(retry::isSettled);
 
@@ -106,12 +88,13 @@ class SavedKeysTest {
     }
 
     @Test
-    void aKeyOfThisBuildKnowsBothOrders(@TempDir Path data) {
+    void aKeyOfThisBuildTellsARetryFromAnotherOrderAndFromOtherItems(@TempDir Path data) {
         useKeys(data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
                 Client client = open(cluster)) {
-            assertThat(client.await(net(client, true, "bc", "ab"))).isEqualTo(2);
+            assertThat(client.await(net(client, true, "ab", "bc"))).isEqualTo(2);
+            assertReused(client, net(client, true, "bc", "ab"), Certainty.UNKNOWN);
             assertReused(client, net(client, true, "ac", "bb"), Certainty.NOT_RUN);
         }
     }
@@ -196,12 +179,6 @@ class SavedKeysTest {
 
     private static Book book(Client client, char name) {
         return client.lookup(String.valueOf(name), Book.class);
-    }
-
-    private static SavedCluster raised(SavedCluster cluster) {
-        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V5)));
-        cluster.settle();
-        return cluster;
     }
 
     private static Client open(SavedCluster cluster) {

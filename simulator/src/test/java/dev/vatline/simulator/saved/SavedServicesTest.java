@@ -57,14 +57,14 @@ class SavedServicesTest {
             if (raisesFirst) {
                 raise(cluster);
             }
-            finishWork(cluster, raisesFirst ? Versions.V5 : Versions.V4);
+            finishWork(cluster, raisesFirst ? Versions.V6 : Versions.V5);
         }
     }
 
     @Test
     void finishesTheWorkInTheSavedBackup(@TempDir Path data) {
         try (var cluster = SavedCluster.restored(data, READ, Restore.open(BACKUP))) {
-            finishWork(cluster, Versions.V4);
+            finishWork(cluster, Versions.V5);
         }
     }
 
@@ -84,7 +84,7 @@ class SavedServicesTest {
     void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
         leaveWork(data.resolve("nodes"), data.resolve("backup"));
         try (var cluster = SavedCluster.replicatedWithoutClassPath(data.resolve("nodes"), READ)) {
-            finishWork(cluster, Versions.V4);
+            finishWork(cluster, Versions.V5);
         }
     }
 
@@ -210,9 +210,9 @@ class SavedServicesTest {
     }
 
     private static void raise(SavedCluster cluster) {
-        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V5)));
+        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V6)));
         cluster.settle();
-        assertVersion(cluster, Versions.V5);
+        assertVersion(cluster, Versions.V6);
     }
 
     private static void assertVersion(SavedCluster cluster, int version) {

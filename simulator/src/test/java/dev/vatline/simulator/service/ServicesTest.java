@@ -556,15 +556,6 @@ class ServicesTest {
         assertThat(client.await(next, SECOND.multipliedBy(2))).isEqualTo("next");
     }
 
-    @Test
-    void noLaneWaitsWhileTheLastReleaseMayTakeOver() {
-        world = World.plan().regions("east").clusterVersion(4).start();
-        client = world.client("east");
-        world.createService(NAME, POLICY.withTimeout(SECOND).withAttempts(1));
-        assertThat(client.await(callBehindAnEndlessAttempt(world.client("east")), SECOND))
-                .isEqualTo("next");
-    }
-
     private Promise<String> callBehindAnEndlessAttempt(Client process) {
         serve(process, what -> what.equals("endless") ? process.promise(new CompletableFuture<>()) : Promise.of(what));
         assertThat(failureOf(lane("a").check("endless"))).isEqualTo("UNKNOWN ServiceGaveUp");
