@@ -49,7 +49,7 @@ class SentValuesTest {
     void aSavedNullPromiseStaysNull() {
         Gates none = new Gates(null, null, null);
 
-        assertThat(Values.decode(Values.encode(none, scope), Shapes.of(Gates.class), scope, new KeptComponents()))
+        assertThat(Values.decode(Values.encode(none, scope), Shapes.of(Gates.class), scope, SavedComponents.EXACT))
                 .isEqualTo(none);
     }
 

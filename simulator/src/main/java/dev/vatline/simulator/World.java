@@ -128,6 +128,11 @@ public final class World {
         return administer(desk -> desk.rollBack(program, Optional.empty()));
     }
 
+    /** The same, even if that version lacks a saved record's component or form. A turn that meets one is parked. */
+    public ProgramInfo rollBackParking(String program) {
+        return administer(desk -> desk.rollBackParking(program, Optional.empty()));
+    }
+
     /** Creates a service, which a client of this world can then {@linkplain Client#serve serve}. A world posts to no HTTP address. */
     public void createService(String name, ServicePolicy policy) {
         try (Client client = client(nodes().getFirst().host().region())) {

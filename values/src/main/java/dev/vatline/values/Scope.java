@@ -86,7 +86,7 @@ public interface Scope {
         return false;
     }
 
-    /** Whether a constructor is told which classes wrote its arguments. Release 0.4.0 could then not choose among several. */
+    /** Whether a constructor is told which classes wrote its arguments. */
     default boolean namesClassesInBlueprints() {
         return false;
     }
@@ -115,8 +115,8 @@ public interface Scope {
         return false;
     }
 
-    /** What the holder has read from its saved data and does not know. Null if it has no such data. */
-    default @Nullable KeptComponents kept() {
+    /** What the holder does with other versions' components. Null if it has no saved data. */
+    default @Nullable SavedComponents kept() {
         return null;
     }
 

@@ -1,6 +1,8 @@
 package dev.vatline.cli.programs;
 
+import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +19,28 @@ public final class RollbackCommand extends Connected {
     @Option(names = "--to", paramLabel = "VERSION", description = "By default, the version that ran before this one.")
     private @Nullable Integer version;
 
+    @Option(
+            names = "--park",
+            description = "Go back even if that version lacks part of a saved record. A turn that meets one is parked"
+                    + " until a version that knows it runs again.")
+    private boolean parks;
+
     @Override
     void run(Client client) {
-        ProgramInfo info = await(client, client.frontDesk().rollBack(program, Optional.ofNullable(version)));
+        ProgramInfo info = rollBack(client, Optional.ofNullable(version));
         print(info, ProgramsCommand.describe(info));
+    }
+
+    private ProgramInfo rollBack(Client client, Optional<Integer> target) {
+        try {
+            return await(client, client.frontDesk().rollBack(program, target));
+        } catch (Failure failure) {
+            if (!parks || !failure.type().equals("RollbackWouldPark")) {
+                throw failure;
+            }
+            System.err.println("Warning: "
+                    + Labels.harmless(failure.message().lines().findFirst().orElseThrow()));
+            return await(client, client.frontDesk().rollBackParking(program, target));
+        }
     }
 }

@@ -188,6 +188,9 @@ interface Calls {
         /** The same for a caller who may not make trusted code run. */
         Promise<ProgramInfo> revertToIsolated(String program, Optional<Integer> version);
 
+        /** Either of those, though turns may then be parked. It is sent from cluster version 6. */
+        Promise<ProgramInfo> revertParking(String program, Optional<Integer> version, boolean mayBeTrusted);
+
         /** Sends it to a kernel, now and whenever it changes. */
         Promise<Void> subscribe(String program, int kernel);
     }

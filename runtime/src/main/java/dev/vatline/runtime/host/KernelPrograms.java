@@ -9,11 +9,11 @@ import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.program.ComponentHistory;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RecordHistory;
-import dev.vatline.runtime.program.Removals;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
@@ -22,8 +22,8 @@ import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.OtherVersions;
 import dev.vatline.values.Outcomes;
-import dev.vatline.values.RemovedComponents;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
@@ -31,11 +31,12 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -44,12 +45,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
-    /** A program as this kernel has it. */
-    private record Installed(
-            Installation installation,
-            LoadedProgram current,
-            RemovedComponents removed,
-            BiPredicate<Class<?>, String> skipped) {}
+    /** A program as this kernel has it, with those of its jars that have been needed, by digest. */
+    private record Installed(Installation installation, Map<String, Version> versions) {}
+
+    private record Version(LoadedProgram jar, OtherVersions others) {}
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
@@ -244,10 +243,9 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed(delivery);
         Installation installation = program.installation();
         if (isBehind(installation, delivery)) {
-            return runner(delivery, program, load(installation, delivery.earlierVersion(), delivery))
-                    .run(directories);
+            return runner(delivery, program, delivery.earlierVersion()).run(directories);
         }
-        TurnRunner first = runner(delivery, program, program.current());
+        TurnRunner first = runner(delivery, program, installation.current());
         Turn turn = first.run(directories);
         if (first.progress() == TurnRunner.Progress.STARTED
                 || installation.staged().isEmpty()) {
@@ -255,8 +253,7 @@ public final class KernelPrograms implements Programs, Surroundings {
         }
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
-        TurnRunner next = runner(
-                delivery, program, load(installation, installation.staged().get(), delivery));
+        TurnRunner next = runner(delivery, program, installation.staged().get());
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
@@ -268,43 +265,64 @@ public final class KernelPrograms implements Programs, Surroundings {
                 && !installation.current().equals(vat.earlierVersion());
     }
 
-    private TurnRunner runner(Delivery delivery, Installed program, LoadedProgram jar) {
+    private TurnRunner runner(Delivery delivery, Installed program, String digest) {
         Installation installation = program.installation();
+        Version version = program.versions().get(digest);
+        if (version == null) {
+            version = version(installation, digest, delivery);
+            program.versions().put(digest, version);
+        }
         return new TurnRunner(
                 new TurnScope(delivery)
                         .adoptedBy(delivery.program().isEmpty() ? adopter(delivery) : null)
                         .atClusterVersion(topology.clusterVersion())
                         .recalling(installation.records().orElse(RecordHistory.NONE)::of)
-                        .doubting(installation.doubtful())
-                        .checkingOverwrittenRows(installation.doubtful().isPresent())
-                        .skipping(jar.equals(program.current()) ? program.skipped() : (_, _) -> false)
-                        .without(program.removed()),
-                jar.codeOf(programOf(delivery)));
+                        .beside(version.others()),
+                version.jar().codeOf(programOf(delivery)));
     }
 
     private Installed installed(Delivery delivery) {
         Installed program = installed.get(programOf(delivery));
         if (program == null) {
             Installation installation = installation(delivery);
-            LoadedProgram current = load(installation, installation.current(), delivery);
-            program = withHistory(installation, current, delivery);
+            Version current = version(installation, installation.current(), delivery);
+            program = new Installed(installation, new HashMap<>(Map.of(installation.current(), current)));
             installed.put(programOf(delivery), program);
+        }
+        if (program.installation().staged().isEmpty()) {
+            requireNoOutdatedValues(program, delivery);
         }
         return program;
     }
 
-    /** By the history that comes before each change, which release 0.4.0 sent too. */
-    private Installed withHistory(Installation installation, LoadedProgram current, Delivery delivery) {
-        if (installation.doubtful().isEmpty()
-                || !(findHostRow("histories", programOf(delivery), delivery) instanceof Schema history)) {
-            return new Installed(installation, current, RemovedComponents.NONE, (_, _) -> false);
+    /** Only an earlier release could roll back to a version that reads a removed component. */
+    private void requireNoOutdatedValues(Installed program, Delivery delivery) {
+        Installation installation = program.installation();
+        Set<String> dropped = Objects.requireNonNull(program.versions().get(installation.current()))
+                .others()
+                .dropped();
+        if (!dropped.isEmpty()
+                && !Collections.disjoint(
+                        dropped,
+                        installation.records().orElse(RecordHistory.NONE).lapsed())) {
+            throw new ProgramRefused(("the program %s was rolled back across the removal of a component, and would"
+                            + " read outdated values: go forward with `vatline rollback %<s --to VERSION`")
+                    .formatted(programOf(delivery)));
         }
-        Removals removals = new Removals(history);
-        byte[] jar = jar(installation.current(), delivery);
-        RemovedComponents removed = history.hasRemovedComponents()
-                ? removals.seenBy(installation.current(), jar, current)
-                : RemovedComponents.NONE;
-        return new Installed(installation, current, removed, removals.skippedByAll(jar, current));
+    }
+
+    /** A kernel gets the program's history before each change. */
+    private Version version(Installation installation, String digest, Delivery delivery) {
+        LoadedProgram jar = load(installation, digest, delivery);
+        if (installation.doubtful().isEmpty()) {
+            return new Version(jar, OtherVersions.NONE);
+        }
+        Set<String> names = installation.doubtful().get();
+        return new Version(
+                jar,
+                findHostRow("histories", programOf(delivery), delivery) instanceof Schema history
+                        ? new ComponentHistory(history).seenBy(jar(digest, delivery), jar, names)
+                        : OtherVersions.withNoHistory(names));
     }
 
     /** A jar that an earlier release deployed runs only if this one would deploy it. */

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.runtime.program.Jar;
@@ -320,6 +321,18 @@ record Reception(
         String detail = version.map(number -> "to version " + number).orElse("");
         Host shard = hosts.shardOf(program);
         var reverted = may(Role.ADMINISTER) ? shard.revert(program, version) : shard.revertToIsolated(program, version);
+        return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
+    }
+
+    @Override
+    public Promise<ProgramInfo> rollBackParking(String program, Optional<Integer> version) {
+        require(Role.DEPLOY, "roll programs back");
+        Refusals.checkName("program", program);
+        if (hosts.topology().clusterVersion() < Versions.V6) {
+            throw new Refusals.UpgradeRefused("--park needs cluster version 6, since release 0.5.0 would not park");
+        }
+        String detail = version.map(number -> "to version " + number + ", ").orElse("") + "parking";
+        var reverted = hosts.shardOf(program).revertParking(program, version, may(Role.ADMINISTER));
         return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
     }
 

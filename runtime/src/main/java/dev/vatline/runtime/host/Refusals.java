@@ -103,6 +103,13 @@ final class Refusals {
         }
     }
 
+    /** Its message's first line says what may park, and the next what to do. */
+    static final class RollbackWouldPark extends Refusal {
+        RollbackWouldPark(String message) {
+            super(message);
+        }
+    }
+
     static final class UpgradeRefused extends Refusal {
         UpgradeRefused(String message) {
             super(message);

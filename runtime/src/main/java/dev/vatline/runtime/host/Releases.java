@@ -54,6 +54,22 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
         return registry.revertNow(program, version);
     }
 
+    @Override
+    public Promise<ProgramInfo> revertParking(String program, Optional<Integer> version, boolean mayBeTrusted) {
+        if (!mayBeTrusted) {
+            requireIsolated(program, version);
+        }
+        return whenComparable(program, version, steps -> steps.revertParkingNow(program, version, mayBeTrusted));
+    }
+
+    @Override
+    public Promise<ProgramInfo> revertParkingNow(String program, Optional<Integer> version, boolean mayBeTrusted) {
+        if (!mayBeTrusted) {
+            requireIsolated(program, version);
+        }
+        return registry.revert(program, version, true);
+    }
+
     private void requireIsolated(String program, Optional<Integer> version) {
         if (registry.wouldRevertToTrusted(program, version)) {
             throw new Refusals.NotAllowed(
@@ -64,7 +80,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     private <T> T whenComparable(String program, Optional<Integer> version, Function<HostSteps, T> step) {
         List<byte[]> jars = registry.jarsOfRollback(program, version);
         jars.forEach(loading.cache()::checkAhead);
-        return loading.whenLoaded(program, jars, List.of(), step);
+        return loading.whenLoaded(program, jars, registry.past().complete(program), step);
     }
 
     @Override

@@ -145,6 +145,8 @@ interface Steps {
         Promise<ProgramInfo> adoptReleased(Promise<ProgramInfo> released);
 
         Promise<ProgramInfo> revertToIsolatedNow(String program, Optional<Integer> version);
+
+        Promise<ProgramInfo> revertParkingNow(String program, Optional<Integer> version, boolean mayBeTrusted);
     }
 
     interface OfRegistry {

@@ -1,13 +1,16 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.values.EarlierForm;
+import dev.vatline.values.OtherVersions;
 import dev.vatline.values.RecordShape;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -24,6 +27,21 @@ public record RecordHistory(Map<String, List<EarlierForm>> byClass) {
 
     public boolean changesAt(long timeMillis) {
         return byClass.values().stream().anyMatch(forms -> forms.getLast().untilMillis() == timeMillis);
+    }
+
+    /** The {@linkplain OtherVersions#key keys} of the components that one version had, and that one which ran after it lacked. */
+    public Set<String> lapsed() {
+        Set<String> lapsed = new HashSet<>();
+        byClass.forEach((name, forms) -> {
+            Set<String> had = new HashSet<>();
+            for (EarlierForm form : forms) {
+                had.stream()
+                        .filter(component -> !form.components().contains(component))
+                        .forEach(component -> lapsed.add(OtherVersions.key(name, component)));
+                had.addAll(form.components());
+            }
+        });
+        return lapsed;
     }
 
     /** The records of one version. */

@@ -36,6 +36,9 @@ import java.util.stream.IntStream;
 
 /** Lists the parts of a {@link Schema}, by walking the same shapes that values are read with. */
 final class SchemaBuilder {
+    /** The type of an enum's constant. */
+    static final String CONSTANT = "constant";
+
     private static final int MAX_PARTS = 30_000;
 
     private final CodeReach code;
@@ -250,7 +253,7 @@ final class SchemaBuilder {
                 addShape(path + ".value", Role.CONTENT, path, map.value());
             }
             case EnumShape constants ->
-                constants.constants().forEach(constant -> add(path + "=" + constant, Role.CASE, path, "constant"));
+                constants.constants().forEach(constant -> add(path + "=" + constant, Role.CASE, path, CONSTANT));
             case SealedShape sealed ->
                 within(
                         sealed,

@@ -22,16 +22,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class RegistryTest {
     private static final long HOST = Names.host(0);
     private static final String PAYER = "interface I extends Remote { Promise<Long> pay(%1$s); }"
             + " class App extends Durable<Void> implements I { public Promise<Long> pay(%1$s) { return null; } }";
+
+    private static final String BALANCES =
+            "record Bal(long free%s) {} class App extends Durable<Void> { Table<Long, Bal> rows = table(); }";
 
     private final Bench bench = Bench.onClassPath();
 
@@ -113,33 +113,6 @@ class RegistryTest {
                         .outcome()
                         .toString())
                 .contains("key was Long and is now String");
-    }
-
-    @Test
-    void aRollbackOrdersTheRemovalsOfAnEarlierRelease() {
-        String source = "record Pay(long sum %s) {} class App extends Durable<Void> { Pay last; }";
-        release(source.formatted(""), FrontDesk.Intent.DEPLOY);
-        finish(release(source.formatted(", long fee"), FrontDesk.Intent.UPGRADE));
-        String last = source.formatted("").replace("Pay last;", "Pay last; int n;");
-        finish(release(last, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
-        // That release has no numbers, which reads as zero.
-        var none = new Schema.Part(Schema.Role.CONTENT, "", "0", Optional.empty(), Set.of());
-        var numbers = Map.of("removal of app.App.last.fee", none, "version " + Jar.digest(Jars.compile(last)), none);
-        bench.ask(
-                HOST,
-                "inheritHistory",
-                "app",
-                new Schema(new TreeMap<>(numbers), Schema.empty().signatures(), true));
-
-        finish(revert(1));
-
-        assertThat(historySent()).containsPattern("removal of app.App.last.fee=[^}]*type=" + (Integer.MIN_VALUE + 3));
-    }
-
-    private String historySent() {
-        Turn push = bench.call(HOST, "push", "app", 1, true);
-        return PlainValues.of(Bench.acts(push, Act.Send.class).getFirst().message())
-                .toString();
     }
 
     @Test
@@ -333,13 +306,38 @@ class RegistryTest {
         finish(upgrading);
         assertThat(doubtful()).isNull();
 
-        finish(revert(1));
+        finish(onceLoaded(bench, bench.call(HOST, "revertParking", "app", 1, true)));
         assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
         finish(revert(2));
         assertThat(doubtful()).isNull();
 
         finish(release(first, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+    }
+
+    @Test
+    void aRollbackAcrossAnAddedComponentIsRefusedUnlessItMayPark() {
+        release(BALANCES.formatted(""), FrontDesk.Intent.DEPLOY);
+        finish(release(BALANCES.formatted(", long held"), FrontDesk.Intent.UPGRADE));
+
+        assertThat(revert(null).outcome().toString())
+                .contains("RollbackWouldPark", "app.App.rows{}.value.held", "upgrade to that", "--park");
+        assertThat(bench.ask(HOST, "listProgramsOfShard").toString()).contains("version=2");
+
+        finish(onceLoaded(bench, bench.call(HOST, "revertParking", "app", null, true)));
+        finish(revert(1));
+        assertThat(bench.ask(HOST, "listProgramsOfShard").toString()).contains("version=1");
+    }
+
+    @Test
+    void aRollbackAcrossARemovedComponentIsRefusedEvenIfItMayPark() {
+        release(BALANCES.formatted(", long held"), FrontDesk.Intent.DEPLOY);
+        finish(release(BALANCES.formatted(""), FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
+
+        Turn parking = onceLoaded(bench, bench.call(HOST, "revertParking", "app", null, true));
+        for (Turn turn : List.of(revert(null), parking)) {
+            assertThat(turn.outcome().toString()).contains("UpgradeRefused", "has removed", "rows{}.value.held");
+        }
     }
 
     /** Has a new kernel fetch the program from a shard, and then give it to that shard's heir. */

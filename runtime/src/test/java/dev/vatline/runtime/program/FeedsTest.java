@@ -38,7 +38,7 @@ class FeedsTest {
     }
 
     @Test
-    void afterARollbackAnEntryIsHandedOutWholeAndCanBeAcknowledged() {
+    void afterARollbackAnEntryWithANewComponentWaitsForTheVersionThatKnowsIt() {
         Versions app = new Versions(HUB.formatted("long cents", "500"));
         assertThat(app.upgrade(HUB.formatted("long cents, long fee", "500, 25")))
                 .isEmpty();
@@ -47,8 +47,12 @@ class FeedsTest {
         app.run("");
 
         assertThat(app.call("summarize", Feed.Position.START)).startsWith("parked: WouldLoseData");
+        assertThat(app.call("read", Feed.Position.START)).startsWith("parked: WouldLoseData");
+        app.switchTo(2);
         List<?> entries = (List<?>) app.ask("read", Feed.Position.START);
-        assertThat(entries.toString()).contains("item={cents=500, fee=25}", "item={cents=500}");
+        assertThat(entries.toString()).contains("item={cents=500, fee=25}", "item={cents=500, fee=0}");
+        app.ask("read", positionOf(entries.getFirst()));
+        app.switchTo(1);
         assertThat(app.call("read", positionOf(entries.getFirst())))
                 .contains("number=2")
                 .doesNotContain("fee");

@@ -92,7 +92,8 @@ class RandomHistoriesTest {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         assertThat(app.upgrade(PROGRAM.formatted(", long fee", ", p.fee()", ", n % 3")))
                 .isEmpty();
-        assertThat(app.upgrade(PROGRAM.formatted(", long fee, long tax", ", p.fee(), p.tax()", ", n % 3, n")))
+        assertThat(app.upgrade(
+                        PROGRAM.formatted(", long fee, long tax", ", p.fee(), p.tax()", ", n % 3, n % 4 / 3 * n")))
                 .isEmpty();
         int ranOnOlder = 0;
         for (int i = 0; i < TURNS; i++) {
@@ -108,7 +109,7 @@ class RandomHistoriesTest {
             }
             int place = random.nextInt(PLACES);
             if (model[place] != null && model[place].tax > 0) {
-                assertThat(app.call("at", place)).contains("tax=" + model[place].tax);
+                assertThat(app.call("at", place)).contains(version < 3 ? "parked" : "tax=" + model[place].tax);
             }
             app.switchTo(3);
             assertThat(app.run("")).as("version %d ran %s", version, script).isEqualTo(Arrays.toString(model));
@@ -137,7 +138,9 @@ class RandomHistoriesTest {
             Pay raised = pay == null ? null : new Pay(pay.name, pay.cents + 1, pay.fee, pay.tax);
             switch (verb) {
                 case READ -> {}
-                case MAKE -> next[a] = new Pay("p" + serial, 0, version > 1 ? serial % 3 : 0, version > 2 ? serial : 0);
+                case MAKE ->
+                    next[a] = new Pay(
+                            "p" + serial, 0, version > 1 ? serial % 3 : 0, version > 2 ? serial % 4 / 3 * serial : 0);
                 case COPY -> next[b] = pay;
                 case MOVE, SWAP -> {
                     next[a] = verb == Verb.MOVE ? null : next[b];

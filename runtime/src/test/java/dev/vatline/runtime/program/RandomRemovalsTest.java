@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random histories in which two records gain and lose components of the same names, and their rows move to new tables. After each
- * upgrade, every version that has the rows' table is rolled back to. {@code -Dseeds=N} runs more.
+ * upgrade, every version that has the rows' table is rolled back to, unless that is refused. {@code -Dseeds=N} runs more.
  */
 class RandomRemovalsTest {
     private static final int UPGRADES = 10;
@@ -91,15 +91,22 @@ class RandomRemovalsTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aComponentIsPassedOnOnlyIfThisVersionOrALaterOneHasIt(long seed) {
+    void aVersionShowsEachValueThatWasNeverRemovedOrIsParked(long seed) {
         Random random = new Random(seed * 0x9E3779B97F4A7C15L);
         RECORDS.forEach(this::make);
         for (int i = 0; i < UPGRADES; i++) {
             Version last = versions.getLast();
             Version next = last.next(random);
-            assertThat(app.upgrade(Jars.compile(next.source()), true)).isEmpty();
+            app.switchTo(last.number);
+            List<String> problems = app.upgrade(Jars.compile(next.source()), true);
+            boolean isReused =
+                    next.components.stream().anyMatch(each -> !last.components.contains(each) && isSpent(each, next));
+            assertThat(problems.isEmpty()).as("%s after %s", next, versions).isNotEqualTo(isReused);
+            if (isReused) {
+                assertThat(problems).allMatch(problem -> problem.endsWith("give it another name"));
+                continue;
+            }
             versions.add(next);
-            app.install(next.number);
             for (String record : RECORDS) {
                 if (next.table > last.table) {
                     assertThat(app.run("move " + record)).isEqualTo("ran");
@@ -117,23 +124,38 @@ class RandomRemovalsTest {
         makers.put(record, versions.getLast());
     }
 
-    private void check(Version running) {
-        app.install(running.number);
-        makers.forEach((record, maker) -> {
-            List<String> wanted = maker.of(record).stream()
-                    .filter(name -> versions.stream()
-                            .anyMatch(each -> each.number >= running.number
-                                    && each.of(record).contains(name)))
-                    .toList();
-            Map<String, String> shown = new TreeMap<>(Map.of("id", "" + maker.number));
-            running.of(record).forEach(name -> shown.put(name, null));
-            wanted.forEach(name -> shown.put(name, "" + maker.number));
+    /** Whether a component was once in one of the tables that a version has. */
+    private boolean isSpent(String component, Version next) {
+        return versions.stream()
+                .anyMatch(each ->
+                        each.components.contains(component) && each.table >= next.table - (next.hasOldTable ? 1 : 0));
+    }
 
-            assertThat(app.ask("run", "show " + record))
-                    .as("%s of %s", running, versions)
-                    .isEqualTo(shown);
-            assertThat(app.turn("send " + record).isParked())
-                    .isEqualTo(!running.of(record).containsAll(wanted));
+    private void check(Version running) {
+        Set<String> newest = versions.getLast().components;
+        assertThat(app.removedAfter(running.number).isEmpty())
+                .as("%s of %s", running, versions)
+                .isEqualTo(newest.containsAll(running.components));
+        if (!newest.containsAll(running.components)) {
+            return;
+        }
+        assertThat(app.lackedBy(running.number).isEmpty()).isEqualTo(newest.equals(running.components));
+        app.switchTo(running.number);
+        makers.forEach((record, maker) -> {
+            List<String> kept = maker.of(record).stream()
+                    .filter(name -> versions.stream()
+                            .allMatch(each -> each.number < maker.number
+                                    || each.of(record).contains(name)))
+                    .toList();
+            boolean isParked = !running.of(record).containsAll(kept);
+            assertThat(app.turn("send " + record).isParked()).isEqualTo(isParked);
+            if (!isParked) {
+                Map<String, String> shown = new TreeMap<>(Map.of("id", "" + maker.number));
+                running.of(record).forEach(name -> shown.put(name, kept.contains(name) ? "" + maker.number : null));
+                assertThat(app.ask("run", "show " + record))
+                        .as("%s of %s", running, versions)
+                        .isEqualTo(shown);
+            }
         });
     }
 }

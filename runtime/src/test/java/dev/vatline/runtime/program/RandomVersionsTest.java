@@ -113,10 +113,9 @@ class RandomVersionsTest {
                 };
             } else {
                 assertThat(result).startsWith("parked: ");
-                // A record with a new component can always be moved, and left alone.
-                assertThat(ADDITIONS.indexOf(addition) > 2 || write.equals("field") || write.equals("row"))
-                        .as("%s: %s", write, result)
-                        .isTrue();
+                assertThat(write + app.lackedBy(1))
+                        .as("a refusal names each new component that can park: %s", result)
+                        .matches(ADDITIONS.indexOf(addition) > 2 ? ".*" : ".*\\[app.*");
             }
             app.switchTo(2);
             assertThat(app.run(""))

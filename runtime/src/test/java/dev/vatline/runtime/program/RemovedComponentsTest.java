@@ -3,6 +3,7 @@ package dev.vatline.runtime.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
@@ -10,17 +11,15 @@ import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.PlainValues;
 import dev.vatline.wire.Act;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A component that an upgrade removed stays in its row, and holds up no message. Unless a test has the order noted, the kernel is told only what release 0.4.0 told it. */
+/** A component that an upgrade removed holds up nothing, and is never read again. Rows keep its value until cluster version 6. */
 class RemovedComponentsTest {
     private static final String CARD = ", Optional<String> card";
     private static final String FEE = ", Optional<Long> fee";
@@ -53,14 +52,29 @@ class RemovedComponentsTest {
 
     record Charged(String id, long fee) {}
 
-    private final Bench kernel = new Bench(
-            "app",
-            new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(Settings.DEFAULT)
-                    ::run);
+    private int clusterVersion = Versions.V5;
+    private final Topology topology = new Topology() {
+        @Override
+        public int shards() {
+            return 1;
+        }
+
+        @Override
+        public List<String> regions() {
+            return List.of("east");
+        }
+
+        @Override
+        public int clusterVersion() {
+            return clusterVersion;
+        }
+    };
+    private final Bench kernel =
+            new Bench("app", new VatRuntime(topology, Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
     private final List<byte[]> versions = new ArrayList<>();
-    private final Map<String, Schema> schemas = new HashMap<>();
+    private RecordHistory records = RecordHistory.NONE;
+    private byte[] running;
     private Schema history;
-    private boolean notesOrder;
     private boolean sendsHistory = true;
     private final byte[] first = upgrade(CARD, "");
     private final long vat = kernel.create("app.A");
@@ -84,28 +98,46 @@ class RemovedComponentsTest {
         assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
     }
 
-    @Test
-    void aRowThatWasUpdatedStillHasItAfterARollback() {
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void anUpdatedRowKeepsItsValueUntilTheRaise(int version) {
+        clusterVersion = version;
         upgrade("", "");
-        kernel.call(vat, "go", "ann");
-        install(first);
 
-        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann, card=4111}");
+        assertThat(savedBy(kernel.call(vat, "go", "ann")))
+                .isEqualTo(version == Versions.V5 ? "{id=ann, card=4111}" : "{id=ann}");
     }
 
     @Test
-    void soHasOneWhoseOtherTextsWereChanged() {
+    void aRowWhoseOtherTextsAreChangedKeepsItsValueUntilTheRaise() {
         String table = "Table<Long, Bill> t = table();";
-        byte[] carded = upgradeTo(BOOKS.formatted(
+        upgradeTo(BOOKS.formatted(
                 ", String state" + CARD, table, "t.put(1L, " + BILL.replace(", ", ", \"due\", ") + ");", "t.get(1L)"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");
         upgradeTo(
                 BOOKS.formatted(", String state", table, "t.update(1L, old -> new Bill(old.id(), \"paid\"));", "null"));
-        kernel.call(books, "go");
-        install(carded);
 
-        assertThat(kernel.ask(books, "find")).hasToString("{id=ann, state=paid, card=4111}");
+        assertThat(savedBy(kernel.call(books, "go"))).isEqualTo("{id=ann, state=paid, card=4111}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void aFieldKeepsItsValueUntilTheRaise(int version) {
+        clusterVersion = version;
+        upgradeTo(BOOKS.formatted(CARD, "Bill held; int n;", "held = " + BILL + ";", "null"));
+        long books = kernel.create("app.B");
+        kernel.call(books, "go");
+        upgradeTo(BOOKS.formatted("", "Bill held; int n;", "n++;", "null"));
+
+        Act.Save save = Bench.acts(kernel.call(books, "go"), Act.Save.class).getFirst();
+        assertThat(String.valueOf(PlainValues.of(save.state())).contains("4111"))
+                .isEqualTo(version == Versions.V5);
+    }
+
+    private static String savedBy(Turn turn) {
+        return String.valueOf(
+                PlainValues.of(Bench.acts(turn, Act.Put.class).getFirst().row()));
     }
 
     @ParameterizedTest
@@ -122,14 +154,13 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void aNewerVersionsComponentStillGoesWithItsRecord() {
+    void aNewerVersionsComponentStillParksTheTurnThatMeetsIt() {
         byte[] second = upgrade("", "");
         upgrade("", FEE);
         kernel.call(vat, "keep", new Charged("bo", 25));
         install(second);
 
-        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
-        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
+        assertThat(kernel.call(vat, "refund").isParked()).isTrue();
     }
 
     @ParameterizedTest
@@ -143,7 +174,7 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void norIsItIfThatWasAddedToAnotherRecord() {
+    void aWiderResultIsNotParkedIfThatComponentWasAddedToAnotherRecord() {
         upgrade(CARD, FEE);
         rollBackTo(1);
 
@@ -152,7 +183,7 @@ class RemovedComponentsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"long fee;", "record Charge(long fee) {} Table<Long, Charge> charges = table();"})
-    void norIfItIsInANewFieldOrTable(String members) {
+    void aWiderResultIsNotParkedIfThatComponentIsInANewFieldOrTable(String members) {
         upgradeTo(source(CARD, "").replace("String taken;", "String taken; " + members));
         rollBackTo(1);
 
@@ -160,7 +191,7 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void itIsIfTheNewerVersionGaveTheStepAWiderClass() {
+    void aWiderResultIsParkedIfTheNewerVersionGaveTheStepAWiderClass() {
         upgradeTo(source(CARD, "")
                         .replace("got(Promise<Pay>", "got(Promise<Wide>")
                         .replace("take(found.get());", "")
@@ -171,15 +202,6 @@ class RemovedComponentsTest {
         assertThat(takenFrom(new Charged("bo", 25))).isNull();
     }
 
-    @Test
-    @ExpectedToFail(value = "A result does not say which program wrote it", withExceptions = AssertionError.class)
-    void anotherProgramsResultIsNotParkedThoughTheNewerVersionReadMoreOfIt() {
-        upgrade(CARD + FEE, "");
-        rollBackTo(1);
-
-        assertThat(takenFrom(new Charged("bo", 25))).isEqualTo("bo");
-    }
-
     private Object takenFrom(Object result) {
         Turn turn = kernel.call(vat, "go", "result");
         kernel.settle(Bench.acts(turn, Act.Send.class).getFirst().result(), Outcomes.of(result, kernel.scope()));
@@ -188,68 +210,56 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void evenIfItHasTheRemovedOnesName() {
+    void aNewComponentParksThoughAnotherRecordLostOneOfItsName() {
         byte[] second = upgrade("", "");
         upgrade("", CARD);
-        kernel.call(vat, "keep", new Carded("bo", "5500"));
+        long other = kernel.create("app.A");
+        kernel.call(other, "keep", new Carded("bo", "5500"));
         install(second);
 
-        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, card=5500}");
+        assertThat(kernel.call(other, "refund").isParked()).isTrue();
         assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
         assertThat(kernel.call(vat, "go", "call").isParked()).isFalse();
     }
 
     @Test
-    void anotherRecordThatTookItsRowDoesNotHaveItAfterARollback() {
+    void anotherRecordThatTakesItsRowDoesNotGetItsValue() {
         upgrade("", "");
-        kernel.call(vat, "go", "bo");
-        install(first);
 
-        assertThat(kernel.ask(vat, "find")).asString().doesNotContain("4111");
+        assertThat(savedBy(kernel.call(vat, "go", "bo"))).isEqualTo("{id=bo}");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aVersionFromBeforeItWasAddedStillPassesItOn(boolean didThisReleaseUpgrade) {
-        notesOrder = didThisReleaseUpgrade;
+    @Test
+    void aVersionFromBeforeItWasAddedSkipsIt() {
         upgrade(CARD, FEE);
         kernel.call(vat, "keep", new Charged("bo", 25));
-        upgrade("", "");
+        upgrade(CARD, "");
         rollBackTo(1);
 
-        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo, fee=25}");
+        assertThat(kernel.ask(vat, "refund")).hasToString("{id=bo}");
     }
 
     @Test
-    void rollbacksTellAnEarlierReleasesRemovalsApart() {
+    void aRecordThatTheStagedVersionSavedWithoutItIsNotReadByTheRunningOne() {
+        clusterVersion = Versions.V6;
         upgrade("", "");
-        upgrade("", FEE);
-        kernel.call(vat, "keep", new Charged("bo", 25));
-        upgrade("", ", Optional<Long> other");
+        kernel.call(vat, "go", "ann");
+        records = RecordHistory.NONE;
+        running = null;
+        install(first);
 
-        for (int version : new int[] {2, 1, 4, 2, 1}) {
-            rollBackTo(version);
-            assertThat(kernel.ask(vat, "find").toString().contains("4111")).isEqualTo(version == 1);
-            assertThat(kernel.ask(vat, "refund").toString().contains("25")).isEqualTo(version < 4);
-        }
+        assertThat(kernel.call(vat, "find").outcome().toString()).contains("lacks \"card\", which a later version");
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing tells it from the one that was added again", withExceptions = AssertionError.class)
-    void oneThatWasAddedAgainHoldsUpNoCallAfterARollback() {
-        notesOrder = true;
-        upgrade("", "");
-        upgrade(CARD, FEE);
-        rollBackTo(2);
-
-        assertThat(kernel.call(vat, "go", "call").isParked()).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(value = "With no history, a removal looks like a rollback", withExceptions = AssertionError.class)
-    void oneThatWasRemovedBeforeKernelsKeptHistoriesHoldsUpNoCall() {
+    void oneThatWasRemovedBeforeKernelsKeptHistoriesParksUntilTheHistoryIsSent() {
         sendsHistory = false;
-        anOldRowIsPassedOnWithoutIt("call");
+        upgrade("", "");
+        assertThat(kernel.call(vat, "find").isParked()).isTrue();
+
+        sendsHistory = true;
+        install(versions.getLast());
+        assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
     }
 
     @Test
@@ -292,18 +302,21 @@ class RemovedComponentsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing tells it from an update of the row", withExceptions = AssertionError.class)
-    void aFreshRecordWithNoIdDoesNotInheritIt() {
+    void aProgramThatAnEarlierReleaseRolledBackAcrossItIsParkedUntilItGoesForward() {
         String table = "Table<Long, Bill> t = table();";
         String source = BOOKS.replace("String id", "String payer");
         byte[] carded = upgradeTo(source.formatted(CARD, table, "t.put(1L, " + BILL + ");", "t.get(1L)"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");
-        upgradeTo(source.formatted("", table, "t.update(1L, old -> new Bill(\"bo\"));", "null"));
+        upgradeTo(source.formatted("", table, "t.update(1L, old -> new Bill(\"bo\"));", "t.get(1L)"));
         kernel.call(books, "go");
         install(carded);
 
-        assertThat(kernel.ask(books, "find")).asString().doesNotContain("4111");
+        Turn turn = kernel.call(books, "find");
+        assertThat(turn.isParked()).isTrue();
+        assertThat(turn.outcome().toString()).contains("vatline rollback app --to");
+        install(versions.getLast());
+        assertThat(kernel.ask(books, "find")).hasToString("{payer=bo}");
     }
 
     private byte[] upgrade(String ofPay, String ofRefund) {
@@ -320,24 +333,24 @@ class RemovedComponentsTest {
         byte[] jar = Jars.compile(source);
         Schema schema = Schema.of(jar, LoadedProgram.load(jar).durableTypes());
         Schema merged = history == null ? schema : new Upgrade(history, schema).merged();
-        history = history == null || !notesOrder ? merged : new Removals(history).continuedIn(merged, Jar.digest(jar));
+        history = history == null ? merged : new ComponentHistory(history).continuedIn(merged, Jar.digest(jar));
         versions.add(jar);
-        schemas.put(Jar.digest(jar), schema);
         install(jar);
         return jar;
     }
 
     private void rollBackTo(int version) {
-        List<String> digests = versions.stream().map(Jar::digest).toList();
-        List<Schema> later = new Removals(history)
-                .unorderedAfter(version, digests).stream().map(schemas::get).toList();
-        if (!later.isEmpty()) {
-            history = new Removals(history).orderedFrom(version, digests.get(version - 1), later);
-        }
         install(versions.get(version - 1));
     }
 
+    private static RecordHistory.Records recordsOf(byte[] jar) {
+        return new RecordHistory.Records(jar, LoadedProgram.load(jar));
+    }
+
+    /** Sends the kernel what a registry does, whether or not this release would. */
     private void install(byte[] jar) {
+        records = running == null ? records : records.after(recordsOf(running), recordsOf(jar), 1);
+        running = jar;
         if (sendsHistory) {
             kernel.ask(Names.host(0), "keepHistory", "app", history);
         }
@@ -349,6 +362,8 @@ class RemovedComponentsTest {
                 null,
                 List.of(),
                 List.of(jar),
-                history.componentNames());
+                history.componentNames(),
+                null,
+                records);
     }
 }

@@ -30,8 +30,8 @@ class RollbacksTest {
         app.run("pledge");
         app.switchTo(1);
 
-        assertThat(app.run("put")).startsWith("parked: WouldLoseData");
-        assertThat(app.run("drop")).startsWith("parked: WouldLoseData");
+        assertThat(app.run("put")).startsWith("parked: WrongType: a row of table t");
+        assertThat(app.run("drop")).startsWith("parked: WrongType: a row of table t");
         assertThat(app.run("new") + app.run("new")).isEqualTo("00");
         app.switchTo(2);
         assertThat(app.run("")).isEqualTo("B[pledged=600]");
@@ -100,9 +100,9 @@ class RollbacksTest {
     }
 
     @Test
-    void whatIsSharedWithAnUnknownFieldOrComponentStaysShared() {
+    void whatIsSharedWithAnUnknownFieldStaysShared() {
         Versions app = new Versions(source(
-                "record Box(int n) {} List<I> first = new ArrayList<>(); List<String> a = new ArrayList<>(); Box box;",
+                "List<I> first = new ArrayList<>(); List<String> a = new ArrayList<>();",
                 "case 'add' -> { a.add('old'); for (int i = 0; i < 30; i++) first.add(new A()); }",
                 "a"));
         assertThat(app.upgrade(source("""

@@ -5,11 +5,10 @@ import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.vat.AdoptedClasses;
-import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.OtherVersions;
 import dev.vatline.values.Outcomes;
-import dev.vatline.values.RemovedComponents;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** One object of the class {@code A}, run by whichever version of its program was chosen last. */
@@ -32,7 +30,7 @@ final class Versions {
     private LoadedProgram current;
     private AdoptedClasses adopter;
     private final Map<LoadedProgram, byte[]> jars = new HashMap<>();
-    private RemovedComponents removed = RemovedComponents.NONE;
+    private final Map<LoadedProgram, OtherVersions> others = new HashMap<>();
     private int steps;
     private boolean isOfTheFirstRelease;
 
@@ -71,7 +69,8 @@ final class Versions {
                 .map(Upgrade.Problem::text)
                 .toList();
         if (problems.isEmpty()) {
-            saved = new Removals(saved).continuedIn(upgrade.merged(), Jar.digest(jar));
+            saved = new ComponentHistory(saved).continuedIn(upgrade.merged(), Jar.digest(jar));
+            others.clear();
             jars.put(next, jar);
             newest = conduct;
             programs.add(next);
@@ -125,10 +124,19 @@ final class Versions {
         current = programs.get(version - 1);
     }
 
-    /** Switches to a version, and tells its turns which components were removed on purpose. */
-    void install(int version) {
-        switchTo(version);
-        removed = new Removals(saved).seenBy(Jar.digest(jars.get(current)), jars.get(current), current);
+    /** What a rollback to a version is refused for, unless it may park. */
+    List<String> lackedBy(int version) {
+        return new ComponentHistory(saved).lackedBy(schemaOf(version));
+    }
+
+    /** What it is refused for in any case. */
+    List<String> removedAfter(int version) {
+        return new ComponentHistory(saved).removedAfter(schemaOf(version));
+    }
+
+    private Schema schemaOf(int version) {
+        LoadedProgram program = programs.get(version - 1);
+        return Schema.of(jars.get(program), program.durableTypes());
     }
 
     /** What the turn shows, or why it was parked. */
@@ -174,14 +182,17 @@ final class Versions {
     }
 
     private Turn runTurn(Delivery delivery) {
-        Code code = current.codeOf("app");
-        return new TurnRunner(
-                        new TurnScope(delivery)
-                                .adoptedBy(adopter)
-                                .without(removed)
-                                .checkingOverwrittenRows(true)
-                                .doubting(Optional.of(isOfTheFirstRelease ? Set.of() : saved.componentNames())),
-                        code)
-                .run(_ -> null);
+        TurnScope scope = new TurnScope(delivery)
+                .adoptedBy(adopter)
+                .atClusterVersion(dev.vatline.base.Versions.V6)
+                .beside(others.computeIfAbsent(current, _ -> seenByCurrent()));
+        return new TurnRunner(scope, current.codeOf("app")).run(_ -> null);
+    }
+
+    private OtherVersions seenByCurrent() {
+        Set<String> names = isOfTheFirstRelease ? Set.of() : saved.componentNames();
+        return jars.containsKey(current)
+                ? new ComponentHistory(saved).seenBy(jars.get(current), current, names)
+                : OtherVersions.withNoHistory(names);
     }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** What one version of a program does with the state that another saved. */
 class VersionsTest {
     @Test
-    void aRowThatIsReadAndPutKeepsWhatTheOlderVersionDoesNotKnow() {
+    void everyUseOfARowThatTheOlderVersionPartlyKnowsIsParked() {
         String table = " Table<String, Bal> t = table();";
         Versions app = new Versions(source("record Bal(long free) {}" + table, """
                 case 'fund' -> t.put('x', new Bal(t.getOrDefault('x', new Bal(0)).free() + 1000));
@@ -34,13 +34,13 @@ class VersionsTest {
         app.run("pledge");
         app.switchTo(1);
 
-        assertThat(app.run("fund")).isEqualTo("0");
-        assertThat(app.run("reset"))
-                .startsWith("parked: WouldLoseData: the turn would drop \"pledged\" from a row of table t");
-        assertThat(app.run("close")).startsWith("parked: WouldLoseData");
-        assertThat(app.run("move")).isEqualTo("0");
+        for (String use : List.of("fund", "reset", "close", "move")) {
+            assertThat(app.run(use))
+                    .isEqualTo("parked: WouldLoseData: a row of table t: a saved Bal has \"pledged\","
+                            + " which only another version knows");
+        }
         app.switchTo(2);
-        assertThat(app.run("")).isEqualTo("null Bal[free=1400, pledged=600]");
+        assertThat(app.run("")).isEqualTo("Bal[free=400, pledged=600] null");
     }
 
     @Test
@@ -251,8 +251,7 @@ class VersionsTest {
 
         app.settle(step, new Pledged(400, 600));
         assertThat(app.resume(step))
-                .startsWith(
-                        "parked: WouldLoseData: a promise's value cannot be read: a result has a Bal with \"pledged\"");
+                .startsWith("parked: WouldLoseData: a promise's value cannot be read: a result's Bal has \"pledged\"");
         app.settle(step, new Annotated(400, "thanks"));
         assertThat(app.resume(step)).isEqualTo("null");
     }
@@ -260,8 +259,7 @@ class VersionsTest {
     @Test
     void referencesInWhatAVersionDoesNotKnowStillLeadToTheSameObjects() {
         String hold = "case 'hold' -> { r = List.of(new R(null, List.of(new A(), new A()))); other = new A(); }";
-        Versions app =
-                new Versions(source("record R(I a) {} I first; List<R> r;", "case 'shift' -> first = new A();", "0"));
+        Versions app = new Versions(source("I first;", "case 'shift' -> first = new A();", "0"));
         assertThat(app.upgrade(
                         source("record R(I a, List<I> more) {} I first; List<R> r; I other;", hold, "r + ' ' + other")))
                 .isEmpty();

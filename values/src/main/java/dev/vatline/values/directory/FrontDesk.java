@@ -132,8 +132,14 @@ public interface FrontDesk extends Remote {
     /** Fails as {@link #deployWith} would, and changes nothing. */
     Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options);
 
-    /** Returns to an earlier version: by default, the one that was running before this one. */
+    /**
+     * Returns to an earlier version: by default, the one that was running before this one. It fails with
+     * {@code RollbackWouldPark} if that lacks a component or a form of a saved record.
+     */
     Promise<ProgramInfo> rollBack(String program, Optional<Integer> version);
+
+    /** As {@link #rollBack}, though turns that meet such a record are then parked. It needs cluster version 6. */
+    Promise<ProgramInfo> rollBackParking(String program, Optional<Integer> version);
 
     Promise<List<ProgramInfo>> programs();
 
