@@ -8,6 +8,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Node;
@@ -20,6 +21,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Restore;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
@@ -208,6 +210,22 @@ final class SavedCluster implements AutoCloseable {
 
     AdminReply ask(AdminRequest request) {
         return await(operator().ask(request));
+    }
+
+    /** Returns once every kernel serves at that version, which the cluster may have already. */
+    void raiseTo(int version) {
+        assertThat(ask(new AdminRequest.Amend(new Amendment.Raise(version)))).isEqualTo(new AdminReply.Done());
+        settle();
+        assertThat(drivers().map(driver -> driver.kernel().version())).containsOnly(version);
+    }
+
+    void retryParkedTurns() {
+        for (KernelDriver driver : drivers().toList()) {
+            long[] ids = driver.kernel().parkedTurns().stream()
+                    .mapToLong(ParkedTurn::id)
+                    .toArray();
+            var _ = ask(new AdminRequest.Decide(driver.id(), AdminRequest.Decide.Action.RETRY, ids, "", 1));
+        }
     }
 
     Probe probe() {

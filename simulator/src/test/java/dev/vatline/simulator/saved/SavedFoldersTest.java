@@ -40,6 +40,13 @@ class SavedFoldersTest {
         "format-4-backup, 8de5bffdf7221da49986ffe0a77b3ba15c32aa10941a4279282fda3d91b78e02",
         "format-4-services, 8f3c03c18108ecaaab6df75e5d35e2248a989839b2f60b5300e5252974431969",
         "format-4-went-back, 91661151ee46c67c05d3843b371e5b36ae6c05636d663bdffd83e5bc2a91c33d",
+        "format-5-backup, f8c5962bfa42139be150e38f84161585603e1b80f7de87b150a9d02bdd1cb63f",
+        "format-5-early-requests, 8ce5942c990c51fedb5a29a7e7770f78d7960df5f0ecdaca34b05b526852a5e0",
+        "format-5-rolled-back, 2e741234b7228dd899d5bbfb9fae948f70128a13c1eeedaeec3e2bc2830a3887",
+        "format-5-rolled-back-component, f2c48b389aae9b8580af836954e60a9989559d9808ef43e0fd37317ef1e12772",
+        "format-5-services, a706d92c58ed40b3deb5b0fe57ef9fe261d8c86949f6c6d7e8a3bad9fe3d21ac",
+        "format-5-spread, 9d1cbe7688f3ed6e1be61742df2a040eb7968e088c47ca032b027a8cf50aa55b",
+        "format-5-spread-backup, 154fc8f0cbb281ec8ac643e62597a3ad30f8238876bdaa44dffdd03d79661c2c",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {

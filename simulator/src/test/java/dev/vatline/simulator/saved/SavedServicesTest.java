@@ -13,11 +13,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.ParkedTurn;
-import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Restore;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.simulator.ProgramJars;
 import dev.vatline.simulator.branches.Bank;
 import dev.vatline.simulator.branches.Branch;
@@ -35,10 +31,11 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Release 0.4.0 wrote the saved folders and the backup by {@link #leaveWork}. They have a service's calls that run, rest and queue,
+ * Releases 0.4.0 and 0.5.0 each wrote folders and a backup by {@link #leaveWork}. They have a service's calls that run, rest and queue,
  * keys with and without results, a folded chain, a timer and a parked step. In the folders the service and two vats are also moving.
  */
 class SavedServicesTest {
@@ -46,32 +43,33 @@ class SavedServicesTest {
     private static final Instant DUE = WRITTEN.plus(Duration.ofHours(1));
     private static final Instant READ = DUE.plus(Duration.ofHours(1));
     private static final Duration REST = Duration.ofMinutes(30);
-    private static final Path BACKUP = SavedFolders.HOME.resolve("format-4-backup");
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void finishesTheWorkInTheSavedFolders(boolean raisesFirst, @TempDir Path data) throws IOException {
-        SavedFolders.copy("format-4-services", data);
+    @CsvSource({"4, true", "4, false", "5, true", "5, false"})
+    void finishesTheWorkInTheSavedFolders(int format, boolean raisesFirst, @TempDir Path data) throws IOException {
+        SavedFolders.copy("format-" + format + "-services", data);
         try (var cluster = SavedCluster.replicatedWithoutClassPath(data, READ)) {
             cluster.runUntil(() -> cluster.spacesInUse().contains(Space.LEAVING_VATS));
             if (raisesFirst) {
-                raise(cluster);
+                cluster.raiseTo(Versions.V6);
             }
             finishWork(cluster, raisesFirst ? Versions.V6 : Versions.V5);
         }
     }
 
-    @Test
-    void finishesTheWorkInTheSavedBackup(@TempDir Path data) {
-        try (var cluster = SavedCluster.restored(data, READ, Restore.open(BACKUP))) {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void finishesTheWorkInTheSavedBackup(int format, @TempDir Path data) {
+        try (var cluster = SavedCluster.restored(data, READ, Restore.open(backupOf(format)))) {
             finishWork(cluster, Versions.V5);
         }
     }
 
-    @Test
-    void theSavedBackupListsItsFoldedChain() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void theSavedBackupListsItsFoldedChain(int format) {
         List<Integer> lengths = new ArrayList<>();
-        Restore.openToList(BACKUP).list(new CutReader.Listener() {
+        Restore.openToList(backupOf(format)).list(new CutReader.Listener() {
             @Override
             public void call(CutReader.Stage stage, Call call) {
                 lengths.add(call.steps().length());
@@ -91,7 +89,7 @@ class SavedServicesTest {
     static void leaveWork(Path data, Path backup) {
         try (var cluster = SavedCluster.replicatedWithoutClassPath(data, WRITTEN)) {
             cluster.runUntil(cluster::isEven);
-            cluster.settle();
+            cluster.raiseTo(Versions.V5);
             Client client = open(cluster);
             FrontDesk desk = client.frontDesk();
             client.await(desk.deploy(
@@ -137,6 +135,10 @@ class SavedServicesTest {
         }
     }
 
+    private static Path backupOf(int format) {
+        return SavedFolders.HOME.resolve("format-" + format + "-backup");
+    }
+
     private static Branch create(Client client, String name, int kernel) {
         return client.await(client.create(
                 name,
@@ -159,7 +161,7 @@ class SavedServicesTest {
         });
         gate.decide(gate);
         cluster.skip(Duration.ZERO);
-        retryParkedTurns(cluster);
+        cluster.retryParkedTurns();
 
         assertThat(wired)
                 .hasSize(4)
@@ -168,7 +170,7 @@ class SavedServicesTest {
         assertThat(lines(client, "attempts")).hasSize(2).isSubsetOf(lines(client, "payer"));
         assertVersion(cluster, version);
 
-        raise(cluster);
+        cluster.raiseTo(Versions.V6);
         client.lookup("payer", Branch.class).pay(client.service("bank", Bank.class, "resting"), "raised");
         assertThat(client.await(client.once("answered", () -> keyed.note("answered"))))
                 .isOne();
@@ -198,21 +200,6 @@ class SavedServicesTest {
                 .allMatch(listed -> listed.failure().type().equals("MoveFailed"));
         assertThat(cluster.total(Census::anomalies)).isZero();
         assertThat(cluster.miscounts()).isEmpty();
-    }
-
-    private static void retryParkedTurns(SavedCluster cluster) {
-        for (KernelDriver driver : cluster.drivers().toList()) {
-            long[] ids = driver.kernel().parkedTurns().stream()
-                    .mapToLong(ParkedTurn::id)
-                    .toArray();
-            var _ = cluster.ask(new AdminRequest.Decide(driver.id(), AdminRequest.Decide.Action.RETRY, ids, "", 1));
-        }
-    }
-
-    private static void raise(SavedCluster cluster) {
-        var _ = cluster.ask(new AdminRequest.Amend(new Amendment.Raise(Versions.V6)));
-        cluster.settle();
-        assertVersion(cluster, Versions.V6);
     }
 
     private static void assertVersion(SavedCluster cluster, int version) {

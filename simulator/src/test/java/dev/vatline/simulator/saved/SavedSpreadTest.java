@@ -17,9 +17,12 @@ import dev.vatline.node.backup.Restore;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.wire.Value;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,16 +31,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The third release left parcels on their way through three regions: in batches that ran ahead, behind a parked turn, and in vats
- * that were moving. It also took a backup meanwhile.
+ * The third and fifth releases each left parcels on their way through three regions: in batches that ran ahead, behind a parked turn, and in vats
+ * that were moving. Each also took a backup meanwhile. The third ran its vats from the class path.
  */
 class SavedSpreadTest {
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
@@ -49,7 +55,25 @@ class SavedSpreadTest {
     @Test
     void finishesTheWorkInTheSavedFolders(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-spread", data);
-        finishWork(data);
+        finish(SavedCluster.spreadWithoutClassPath(data, READ, null).adopt(), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void finishesTheWorkInTheFifthReleasesFolders(int version, @TempDir Path data) throws IOException {
+        SavedFolders.copy("format-5-spread", data);
+        var cluster = SavedCluster.spreadWithoutClassPath(data, READ, null);
+        cluster.raiseTo(version);
+        finish(cluster, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void finishesTheWorkInTheFifthReleasesBackup(int version, @TempDir Path data) {
+        Restore backup = Restore.open(SavedFolders.HOME.resolve("format-5-spread-backup"));
+        var cluster = SavedCluster.spreadWithoutClassPath(data, READ, backup);
+        cluster.raiseTo(version);
+        finish(cluster, 1);
     }
 
     @ParameterizedTest
@@ -133,28 +157,33 @@ class SavedSpreadTest {
 
     @Test
     void finishesTheWorkInTheSavedBackup(@TempDir Path data) {
-        restoreAndFinish(SavedFolders.HOME.resolve("format-3-backup"), data);
+        Restore backup = Restore.open(SavedFolders.HOME.resolve("format-3-backup"));
+        finish(SavedCluster.spreadWithoutClassPath(data, READ, backup).adopt(), 1);
     }
 
     @Test
-    void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) {
+    void finishesTheSameWorkWhenThisBuildLeftIt(@TempDir Path data) throws IOException {
         leaveWork(data.resolve("nodes"), data.resolve("backup"), Duration.ZERO);
-        finishWork(data.resolve("nodes"));
-        restoreAndFinish(data.resolve("backup"), data.resolve("restored"));
+        finish(SavedCluster.spreadWithoutClassPath(data.resolve("nodes"), READ, null), 2);
+        finish(
+                SavedCluster.spreadWithoutClassPath(
+                        data.resolve("restored"), READ, Restore.open(data.resolve("backup"))),
+                1);
     }
 
     /** @param moving how long the vats move, at least, before the nodes stop */
-    static void leaveWork(Path data, Path backup, Duration moving) {
-        try (var cluster = SavedCluster.spread(data, WRITTEN, null)) {
+    static void leaveWork(Path data, Path backup, Duration moving) throws IOException {
+        try (var cluster = SavedCluster.spreadWithoutClassPath(data, WRITTEN, null)) {
             cluster.settle();
-            cluster.settle();
+            cluster.raiseTo(Versions.V5);
             Client client = cluster.client(options -> options.named("parcels").onKernel(0));
+            client.await(client.frontDesk().deploy("depots", depotJar(), FrontDesk.Intent.DEPLOY, Optional.empty()));
             List<Courier> line = new ArrayList<>();
             for (int kernel : KERNELS) {
                 Courier next = client.await(client.create(
                         "depot-" + line.size(),
                         Courier.class,
-                        Blueprint.of(Depot.class).onKernel(kernel)));
+                        Blueprint.of(Depot.class).fromProgram("depots").onKernel(kernel)));
                 next.remindAt(DUE);
                 if (!line.isEmpty()) {
                     client.await(line.getLast().handTo(next));
@@ -183,15 +212,18 @@ class SavedSpreadTest {
         }
     }
 
-    static void finishWork(Path data) {
-        finish(SavedCluster.spreadWithoutClassPath(data, READ, null).adopt(), 2);
-    }
-
-    static void restoreAndFinish(Path backup, Path data) {
-        finish(
-                SavedCluster.spreadWithoutClassPath(data, READ, Restore.open(backup))
-                        .adopt(),
-                1);
+    private static byte[] depotJar() throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var jar = new ZipOutputStream(bytes)) {
+            for (Class<?> type : List.of(Courier.class, Depot.class, DepotSteps.class)) {
+                String name = type.getName().replace('.', '/') + ".class";
+                jar.putNextEntry(new ZipEntry(name));
+                try (InputStream in = type.getResourceAsStream("/" + name)) {
+                    in.transferTo(jar);
+                }
+            }
+        }
+        return bytes.toByteArray();
     }
 
     private static void finish(SavedCluster cluster, int dispatches) {
@@ -202,6 +234,7 @@ class SavedSpreadTest {
                 Client client =
                         cluster.client(options -> options.named("parcels").onKernel(0))) {
             cluster.skip(Duration.ZERO);
+            cluster.retryParkedTurns();
             for (int number = 0; number < KERNELS.size(); number++) {
                 Courier courier = client.lookup("depot-" + number, Courier.class);
                 boolean wasParked = number == KERNELS.size() - 1 || (number == 5 && dispatches == 2);
