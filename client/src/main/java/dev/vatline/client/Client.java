@@ -43,7 +43,7 @@ public final class Client implements Directory, AutoCloseable {
     private final Lifecycle lifecycle;
     private final Loop loop;
     private final Supplier<Relay> secondSessions;
-    private final Environment.Threads threads;
+    private final Environment environment;
     private final ProgramWaits waits;
     private final Blocks blocks;
     private final Offers offers;
@@ -52,7 +52,7 @@ public final class Client implements Directory, AutoCloseable {
     private Client(ClientOptions options, Environment environment) {
         session = new Incarnation(options, environment);
         loop = environment.loop();
-        threads = environment.threads();
+        this.environment = environment;
         lifecycle = new Lifecycle(options, environment, session);
         secondSessions = () -> new Relay(
                 options.named(null).onKernel(session.route.kernel()),
@@ -203,13 +203,36 @@ public final class Client implements Directory, AutoCloseable {
      * result fails with {@code KeyReused}. That is {@code UNKNOWN} if the two cannot be compared, as with another process's
      * unpublished objects and undecided promises.
      *
-     * <p>It returns at once, but the request is sent only when the promises from outside the block have settled. Later calls
-     * that use or pass its targets or its result wait behind it, so those promises must not depend on them. A key's first
-     * request is sent sooner if the client answers a call, or after a minute.
+     * <p>It first waits until the promises from outside the block have settled, and later callbacks wait with it. Those promises
+     * must not depend on the block, or on what this thread does next. It does not wait for the result.
+     *
+     * @throws Failure of type {@code Timeout} if that wait takes five minutes. This attempt has then sent nothing.
+     * @throws IllegalStateException if it would wait for a promise that this thread has made and not decided
      */
     public <R extends Remote> R once(String key, Supplier<R> block) {
+        return once(key, OnceWait.USUAL_TIMEOUT, block);
+    }
+
+    /** As {@link #once(String, Supplier)}, with another limit on its wait for promises. */
+    public <R extends Remote> R once(String key, Duration timeout, Supplier<R> block) {
         ClientOptions.checkKey("an idempotency key", key);
-        return blocks.run(key, block);
+        return blocks.run(
+                new Blocks.Key(key, draft -> new OnceWait(session, environment, draft, timeout).run()), block);
+    }
+
+    /**
+     * The result of the first request that had a key, whatever that request was. It sends no call. It fails with {@code NoSuchKey} if
+     * the session does not have the key, and needs cluster version 6.
+     */
+    public <T> Promise<T> resultOf(String key, Class<T> type) {
+        ClientOptions.checkKey("an idempotency key", key);
+        return offers.resultOf(key, type);
+    }
+
+    /** As {@link #resultOf(String, Class)}, for a generic type. */
+    public <T extends @Nullable Object> Promise<T> resultOf(String key, TypeToken<T> type) {
+        ClientOptions.checkKey("an idempotency key", key);
+        return offers.resultOf(key, type.type);
     }
 
     /** Makes the block's calls, and all that they cause, part of the trace that a W3C {@code traceparent} names. */
@@ -249,7 +272,7 @@ public final class Client implements Directory, AutoCloseable {
         if (atOnce < 1) {
             throw new IllegalArgumentException("a worker must take at least one call at once");
         }
-        var attempts = new MethodAttempts(session, threads, Offers.target(type, object));
+        var attempts = new MethodAttempts(session, environment.threads(), Offers.target(type, object));
         return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts)
                 .vouchedForBy(new SecondLine(loop, service, secondSessions));
     }

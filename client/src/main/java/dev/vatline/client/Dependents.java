@@ -1,6 +1,5 @@
 package dev.vatline.client;
 
-import dev.vatline.base.Versions;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
@@ -34,8 +33,8 @@ final class Dependents {
         });
     }
 
-    List<FromClient> takeQuestions(int version) {
-        List<FromClient> taken = questions.isEmpty() || version < Versions.SECOND ? List.of() : List.copyOf(questions);
+    List<FromClient> takeQuestions() {
+        List<FromClient> taken = List.copyOf(questions);
         questions.clear();
         return taken;
     }

@@ -2,55 +2,80 @@ package dev.vatline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.vatline.platform.Loop;
+import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Fingerprint;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.KeyUse;
 import dev.vatline.wire.session.ToClient;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * The keys whose first requests were sent early, and may still wait for promises. No fence can order a call behind such a request,
- * so its repeats stay in the client. The loop owns it.
+ * The keys whose first requests a client of 0.5.0 sent to this session before their promises had settled. No fence can order a call
+ * behind such a request while it waits, so {@code once} waits before it repeats one.
  */
 final class EarlyKeys {
-    /** Those of this process, with their requests' targets. */
-    private final Map<String, Set<Held>> own = new HashMap<>();
+    private static final long ASK_AGAIN_NANOS = 1_000_000_000;
 
-    /** The hashes of those whose promises this process will not hear of: an earlier one sent them, or it has released a promise. */
-    private final Set<Long> unwatched = new HashSet<>();
+    private final Incarnation session;
+    private final Loop loop;
+    private final UnsavedRequests outbox;
 
-    private boolean areTooMany;
+    /** What to do with the session's answer, by the question's number. The loop owns it. */
+    private final Map<Long, CompletableFuture<KeyUse>> questions = new HashMap<>();
 
+    private volatile Set<Long> hashes = Set.of();
+    private volatile boolean areTooMany;
+
+    EarlyKeys(Incarnation session, Loop loop, UnsavedRequests outbox) {
+        this.session = session;
+        this.loop = loop;
+        this.outbox = outbox;
+    }
+
+    /** No key becomes one of them later, since this process has the session now. */
     void inherit(ToClient.OpenKeys keys) {
-        unwatched.addAll(keys.hashes());
-        areTooMany |= keys.hashes().size() >= ToClient.OpenKeys.MOST;
+        hashes = Set.copyOf(keys.hashes());
+        areTooMany = keys.hashes().size() >= ToClient.OpenKeys.MOST;
     }
 
-    void add(String key, Set<Held> targets) {
-        own.put(key, targets);
-    }
-
-    Set<Held> targetsOf(String key) {
-        return own.getOrDefault(key, Set.of());
-    }
-
-    /** A promise that is released settles only here. The request goes on waiting for it. */
-    void settled(String key, List<Held> promises) {
-        if (own.remove(key) != null
-                && !areTooMany
-                && promises.stream().map(Held::outcome).anyMatch(ClientFailures.RELEASED_UNSETTLED::equals)) {
-            unwatched.add(hash(key));
-            areTooMany = unwatched.size() >= ToClient.OpenKeys.MOST;
-        }
-    }
-
+    /** Any thread may ask, once the session is ready. */
     boolean mayHave(String key) {
-        return areTooMany || own.containsKey(key) || (!unwatched.isEmpty() && unwatched.contains(hash(key)));
+        return areTooMany || (!hashes.isEmpty() && hashes.contains(Fingerprint.hash(key.getBytes(UTF_8))));
     }
 
-    private static long hash(String key) {
-        return Fingerprint.hash(key.getBytes(UTF_8));
+    /** Completes when no request with the key waits for promises, or the session has ended. Any thread may ask. */
+    CompletableFuture<?> whenUnderWay(String key, CompletableFuture<?> givenUp) {
+        CompletableFuture<Void> underWay = new CompletableFuture<>();
+        session.onLoop(() -> ask(key, underWay, givenUp));
+        return CompletableFuture.anyOf(underWay, session.ended);
+    }
+
+    private void ask(String key, CompletableFuture<Void> underWay, CompletableFuture<?> givenUp) {
+        if (givenUp.isDone()) {
+            return;
+        }
+        CompletableFuture<KeyUse> answer = new CompletableFuture<>();
+        questions.put(outbox.next(), answer);
+        outbox.add(List.of(), FromClient.Once.asking(key), null, Binder.SMALL_ACT_BYTES + key.length(), _ -> {});
+        var _ = answer.thenAccept(use -> {
+            if (use == KeyUse.OPEN) {
+                loop.schedule(ASK_AGAIN_NANOS, () -> session.onLoop(() -> ask(key, underWay, givenUp)));
+            } else {
+                underWay.complete(null);
+            }
+        });
+        session.pump();
+    }
+
+    void heard(Event.KeyFound found) {
+        CompletableFuture<KeyUse> answer = questions.remove(found.request());
+        if (answer != null) {
+            answer.complete(found.use());
+        }
     }
 }

@@ -4,27 +4,22 @@ import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.values.ValueHash;
 import dev.vatline.values.ValueHash.Way;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
-import dev.vatline.wire.session.OpenSum;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Takes the fingerprint of a block of calls, once its handles have the kernel's names. */
+/** Takes the fingerprint of a block of calls, once its handles have the kernel's names and its outside promises have settled. */
 final class Fingerprinter {
     private static final long HOST = -1;
     private static final long OWN = -2;
-    private static final OpenSum MATCHES_NONE = new OpenSum(0, List.of(), List.of());
 
     private final Map<Held, Integer> stepsByResult;
     private final LastingIdentities<Long> identities;
@@ -36,10 +31,6 @@ final class Fingerprinter {
     /** Null unless it takes the whole sum. Then these promises count as their outcomes, even if they are the program's own. */
     private final @Nullable Set<Held> awaited;
 
-    /** The sum of the places of each of those that has not settled. */
-    private final Map<Held, Long> openPlaces = new LinkedHashMap<>();
-
-    private final List<OpenSum.Group> openGroups = new ArrayList<>();
     private boolean hasSetOrMap;
     private boolean hasGivenObjects;
     private boolean hasAlikeItems;
@@ -62,43 +53,26 @@ final class Fingerprinter {
         this.stepsByResult = stepsByResult;
     }
 
-    /** @param version the one that the client's connection speaks */
-    static Fingerprint of(Draft draft, LastingIdentities<Long> identities, int version) {
-        OpenSum whole = version < Versions.SECOND ? null : wholeOf(draft, identities);
-        if (whole != null && whole.promises().findAny().isPresent()) {
-            boolean fits = whole.promises().count() <= OpenSum.MOST_TERMS && whole.depth() <= OpenSum.MOST_DEPTH;
-            return Fingerprint.of(fits ? whole : MATCHES_NONE);
-        }
+    static Fingerprint of(Draft draft, LastingIdentities<Long> identities) {
         Fingerprinter usual = walk(draft, identities, Way.USUAL, true);
         Fingerprint print = usual.hasOwn
                 ? new Fingerprint(usual.sum, usual.own, usual.isExact)
                 : Fingerprint.ofValues(usual.sum, usual.own, usual.isExact);
-        if (whole == null) {
-            return print;
-        }
         return print.with(new Fingerprint.Details(
                 walk(draft, identities, Way.strict(null), false).sum,
                 usual.hasGivenObjects,
                 draft.orders == null ? 0 : walk(draft, identities, Way.strict(draft.orders), true).sum,
                 usual.hasAlikeItems || usual.hasDates ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0,
                 usual.hasSetOrMap ? walk(draft, identities, Way.AS_WRITTEN, true).sum : 0,
-                whole.known()));
+                wholeOf(draft, identities)));
     }
 
-    private static OpenSum wholeOf(Draft draft, LastingIdentities<Long> identities) {
-        return new Fingerprinter(
+    /** For comparing with a first request that a client of 0.5.0 sent before its promises had settled. */
+    private static long wholeOf(Draft draft, LastingIdentities<Long> identities) {
+        var whole = new Fingerprinter(
                         new HashMap<>(), identities, Way.strict(draft.orders), true, Set.copyOf(draft.awaitable()))
-                .walk(draft)
-                .openSum();
-    }
-
-    private OpenSum openSum() {
-        List<OpenSum.Term> terms = new ArrayList<>();
-        openPlaces.forEach((promise, place) -> {
-            Lookup lookup = promise.lookup;
-            terms.add(new OpenSum.Term(place, promise.claim.kernelName, lookup == null ? 0 : lookup.identityOfLane()));
-        });
-        return new OpenSum(sum + own, terms, openGroups);
+                .walk(draft);
+        return whole.sum + whole.own;
     }
 
     private static Fingerprinter walk(Draft draft, LastingIdentities<Long> identities, Way way, boolean tellsObjects) {
@@ -157,12 +131,7 @@ final class Fingerprinter {
         var item = new Fingerprinter(stepsByResult, identities, way, tellsObjects, awaited);
         found.group().forEach(inner -> item.add(inner.path(), inner, references));
         if (awaited != null) {
-            OpenSum group = item.openSum();
-            if (group.promises().findAny().isPresent()) {
-                openGroups.add(new OpenSum.Group(place, group));
-            } else {
-                sum += Fingerprint.term(place, group.known());
-            }
+            sum += Fingerprint.term(place, item.sum + item.own);
             return;
         }
         sum += Fingerprint.term(place, item.sum);
@@ -219,8 +188,6 @@ final class Fingerprinter {
             sum += Fingerprint.term(place, OWN - 1 - step);
         } else if (Names.isHost(held.claim.kernelName)) {
             sum += Fingerprint.term(place, HOST);
-        } else if (isAwaited && outcome == null) {
-            openPlaces.merge(held, place, Long::sum);
         } else if (isAwaited && outcome instanceof Outcome.Reference && isUnpublished(held.inside.getFirst())) {
             // The session knows it only by its name.
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));

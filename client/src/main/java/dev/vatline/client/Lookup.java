@@ -9,7 +9,6 @@ import dev.vatline.wire.session.Fingerprint;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,21 +27,13 @@ final class Lookup {
         this.lane = lane;
     }
 
-    /** What must settle to show what the lookups have found that a keyed block takes from outside. */
-    static Stream<Held> awaitedBy(Draft draft) {
-        var made = draft.steps.stream()
-                .flatMap(step -> Stream.ofNullable(step instanceof Draft.Call call ? call.result() : null))
-                .collect(Collectors.toSet());
-        return draft.steps.stream()
-                .flatMap(step -> Stream.concat(
-                        Stream.ofNullable(step instanceof Draft.Call call ? call.target() : null),
-                        step.mentions().stream()))
-                .flatMap(
-                        held -> held.own == null ? Stream.of(held) : Stream.concat(Stream.of(held), held.own.lookups()))
-                .filter(held -> !made.contains(held))
+    /** What must settle to show what the lookups among some settled handles, or inside them, have found. */
+    static List<Held> awaitedBy(List<Held> handles) {
+        return handles.stream()
                 .flatMap(held -> Stream.concat(Stream.of(held), held.inside.stream()))
                 .flatMap(held -> Stream.ofNullable(held.lookup)
-                        .flatMap(lookup -> Stream.concat(Stream.of(held), lookup.awaited())));
+                        .flatMap(lookup -> Stream.concat(Stream.of(held), lookup.awaited())))
+                .toList();
     }
 
     /**

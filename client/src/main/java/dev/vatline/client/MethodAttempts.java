@@ -40,9 +40,6 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private final CompletableFuture<Void> decided = new CompletableFuture<>();
         private Runnable interrupt = () -> {};
 
-        private volatile boolean hasAnswer;
-        private volatile List<Held> answerMentions = List.of();
-
         Run(WorkerDesk.Job job, Worker.Ending done) {
             this.job = job;
             this.done = done;
@@ -59,18 +56,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
             return decided;
         }
 
-        @Override
-        public void afterItsRequests(Runnable report) {
-            if (hasAnswer) {
-                session.scope.intake.submit(new Work.AfterSends(report, answerMentions));
-            } else {
-                report.run();
-            }
-        }
-
         private void report(Outcome outcome, List<Held> references, boolean isFinal) {
-            answerMentions = references;
-            hasAnswer = isFinal;
             done.report(outcome, references, isFinal);
             decided.complete(null);
         }

@@ -65,13 +65,13 @@ final class Offers {
     }
 
     <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type) {
-        return newPromise(type, new AtomicLong(Names.NONE));
+        return newPromise(type, new OwnPromise(new AtomicLong(Names.NONE), scope.caller()));
     }
 
-    private <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type, AtomicLong identity) {
+    private <T extends @Nullable Object> Deferred<T> newPromise(@Nullable Type type, OwnPromise own) {
         Held promise = scope.holdings.make(Names.Kind.PROMISE);
         Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
-        promise.own = new OwnPromise(identity);
+        promise.own = own;
         resolver.own = promise.own;
         promise.resolverName = resolver.name();
         Deferred<T> deferred = References.deferred(promise, resolver, type);
@@ -83,7 +83,7 @@ final class Offers {
     }
 
     <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
-        Deferred<T> deferred = newPromise(null, stages.of(stage, new AtomicLong(Names.NONE)));
+        Deferred<T> deferred = newPromise(null, new OwnPromise(stages.of(stage, new AtomicLong(Names.NONE)), null));
         CompletableFuture<Void> decided = new CompletableFuture<>();
         Held promise = scope.own(Objects.requireNonNull(References.handleOf(deferred.promise())));
         promise.decided = decided;
@@ -139,6 +139,16 @@ final class Offers {
         Caller caller = scope.caller();
         scope.submit(new Draft(caller).add(new Draft.AwaitRoom(scope.usable(handle, caller), promise)));
         return References.promise(promise, Void.class);
+    }
+
+    <T extends @Nullable Object> Promise<T> resultOf(String key, Type type) {
+        waits.refuseInBlock("resultOf");
+        Held result = scope.holdings.make(Names.Kind.PROMISE);
+        result.shared = false;
+        result.isKeyed = true;
+        scope.pace();
+        scope.submit(new Draft(scope.caller()).add(new Draft.ReadKey(key, result)));
+        return References.promise(result, type);
     }
 
     void release(Object reference) {

@@ -67,11 +67,6 @@ public final class Worker {
             return 0;
         }
 
-        /** Has its report sent, once that would overtake none of the requests that it made. */
-        default void afterItsRequests(Runnable report) {
-            report.run();
-        }
-
         /** The service has its report, or never will. */
         default void forget() {}
     }
@@ -422,10 +417,8 @@ public final class Worker {
                 var report = AttemptReport.of(number, outcome, references, isFinal, session.scope.intake);
                 session.onLoop(() -> {
                     timeout.timer.cancel();
-                    Objects.requireNonNull(taken.get(number)).attempt.afterItsRequests(() -> {
-                        unsent.add(report);
-                        exchangeIfDue();
-                    });
+                    unsent.add(report);
+                    exchangeIfDue();
                 });
             }
         };

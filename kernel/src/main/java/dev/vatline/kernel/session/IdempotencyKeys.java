@@ -39,6 +39,11 @@ public final class IdempotencyKeys {
                     + " object that is unpublished or may be new, the order of a set or a map, or the types of their"
                     + " values, or because an earlier release saved the key",
             "kernel");
+    private static final Outcome.Failure TOO_OLD_TO_READ = new Outcome.Failure(
+            Outcome.Certainty.UNKNOWN,
+            "NotAllowed",
+            "an earlier release saved this key, perhaps for a token with wider rights: repeat its request with once",
+            "kernel");
 
     private final LongFunction<KeySweep> sweeps;
     private final WaitingKeys waiting;
@@ -193,13 +198,29 @@ public final class IdempotencyKeys {
                     ? REUSED
                     : MAYBE_REUSED;
         }
+        share(session, once, first);
+        return null;
+    }
+
+    /** Makes the result of a request that only reads a key, or returns why the request is refused. */
+    Outcome.@Nullable Failure read(Session session, FromClient.Once once, SavedKey first) {
+        byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
+        boolean mayBeOfFirstRelease =
+                first.fingerprint() == null && first.wholes().isEmpty() && openSum(session.id, key, first) == null;
+        if (mayBeOfFirstRelease || mayBeOfWiderToken(session, first)) {
+            return TOO_OLD_TO_READ;
+        }
+        share(session, once, first);
+        return null;
+    }
+
+    private void share(Session session, FromClient.Once once, SavedKey first) {
         if (first.promise() == Names.NONE) {
             sending.makeSettled(session.id, once.result(), first.result());
         } else {
             sending.makeAlias(session.id, once.result(), first.promise());
             sending.settleIfGrown(session.id, once.result(), first.promise());
         }
-        return null;
     }
 
     /** A client of 0.4.0 hashes the dates after a promise's value too, and calls that exact. */

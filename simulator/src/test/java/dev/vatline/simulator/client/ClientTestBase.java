@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -33,6 +36,12 @@ abstract class ClientTestBase {
 
     static List<Long> upTo(long count) {
         return LongStream.range(0, count).boxed().toList();
+    }
+
+    /** Kills a process whose {@code once} has waited for a second. The timeout only brings the test back from the wait. */
+    void dieDuring(SimulatedClient process, Consumer<Duration> waitThatEndsAfter) {
+        assertFails(() -> waitThatEndsAfter.accept(Duration.ofSeconds(1)), Failure.Certainty.UNKNOWN, "Timeout");
+        process.crash();
     }
 
     double millisFor(Runnable action) {

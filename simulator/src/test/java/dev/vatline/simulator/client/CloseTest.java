@@ -165,10 +165,9 @@ class CloseTest {
     void eachOfSeveralOpenSavedsAnswersForTheRequestsBeforeIt() {
         Client client = world.client("east");
         Desk desk = ClientTestBase.desk(client, "desk", 1);
-        Desk other = ClientTestBase.desk(client, "other", 1);
-        var code = other.pending();
-        var _ = client.once("key", () -> client.lookup("other", Desk.class).echo(code));
-        world.after(Duration.ofSeconds(20), () -> client.release(other.decide(7)));
+        world.nodes().forEach(SimulatedNode::pause);
+        world.after(Duration.ofSeconds(20), world::heal);
+        desk.tell(1);
         var first = client.saved();
         tellTooMuch(desk);
         var second = client.saved();

@@ -92,22 +92,23 @@ class DecidedPromisesTest extends ClientTestBase {
     }
 
     @Test
-    void aRetryWithAForwardedPromiseThatIsOpenIsNotCalledAnother() {
-        assertFails(() -> retry(() -> forward(ann.pending())), UNKNOWN, "KeyReused");
+    void aForwardedPromiseThatStaysOpenSendsNothing() {
+        assertFails(() -> forward(ann.pending()), UNKNOWN, "Timeout");
+        assertFails(() -> client.await(client.resultOf("key", Long.class)), UNKNOWN, "NoSuchKey");
     }
 
     @Test
-    void norIsOneWithAnObjectThatIsNewEachTime() {
+    void aRetryWithAnObjectThatIsNewEachTimeIsNotCalledAnother() {
         assertFails(() -> retry(() -> pass(decided(client.await(ann.another())))), UNKNOWN, "KeyReused");
     }
 
     @Test
-    void norIsOneWhoseBlockMakesAndDecidesThePromise() {
+    void aRetryWhoseBlockMakesAndDecidesThePromiseIsNotCalledAnother() {
         assertFails(() -> retry(() -> client.once("key", () -> ann.echo(decided(7L)))), UNKNOWN, "KeyReused");
     }
 
     @Test
-    void norIsOneWhosePromiseFailedWithAnotherMessage() {
+    void aRetryWhosePromiseFailedWithAnotherMessageIsNotCalledAnother() {
         assertFails(
                 () -> retry(() -> {
                     Deferred<Desk> own = client.newPromise();
@@ -134,7 +135,6 @@ class DecidedPromisesTest extends ClientTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "only the request itself may settle that promise", withExceptions = Failure.class)
     void aRetryGetsItsResultThoughAForwardedPromiseIsOpen() {
         retry(() -> forward(ann.echo(Promise.of(7L))));
     }

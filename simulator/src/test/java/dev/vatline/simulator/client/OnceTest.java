@@ -299,13 +299,12 @@ class OnceTest extends ClientTestBase {
     void aRetryIsAnsweredThoughTheCrashBrokeAPromiseThatTheFirstAttemptPassed() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Client first = client;
-        var _ = pay(100, _ -> first.promise(new CompletableFuture<>()));
-        world.run(Duration.ofSeconds(1));
+        dieDuring(process, limit -> pay(100, limit, _ -> first.promise(new CompletableFuture<>())));
 
         client = process.restart();
 
-        assertThat(client.await(pay(100, Promise::of))).isOne();
-        assertFails(() -> client.await(pay(999, Promise::of)), NOT_RUN, "KeyReused");
+        assertThat(client.await(pay(100, Duration.ofMinutes(1), Promise::of))).isOne();
+        assertFails(() -> client.await(pay(999, Duration.ofMinutes(1), Promise::of)), NOT_RUN, "KeyReused");
     }
 
     @Test
@@ -315,8 +314,8 @@ class OnceTest extends ClientTestBase {
         Desk desk = desk(operator, "slow", WEST);
         operator.await(desk.listen(operator.export(Desk.Listener.class, _ -> code.promise())));
         Promise<Long> announced = client.lookup("slow", Desk.class).announce(1);
+        world.after(Duration.ofSeconds(1), () -> code.resolver().reject(new IllegalStateException("no code")));
         var _ = client.once("key", () -> client.lookup("payer", Paying.class).pay(100, announced));
-        code.resolver().reject(new IllegalStateException("no code"));
         client.awaitSaved();
         client = process.restart();
         Promise<Long> echoed = client.lookup("slow", Desk.class).echo(Promise.of(1L));
@@ -330,15 +329,15 @@ class OnceTest extends ClientTestBase {
     void aRetryIsAnsweredThoughTheDeadProcessNeverHadItsPromiseDecided() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Promise<Long> code = find("ann").pending();
-        var _ = client.once("key", () -> client.lookup("payer", Paying.class).pay(100, code));
-        world.run(Duration.ofSeconds(1));
+        Paying payer = client.lookup("payer", Paying.class);
+        dieDuring(process, limit -> client.once("key", limit, () -> payer.pay(100, code)));
         client = process.restart();
 
         Promise<Long> next = find("bob").pending();
+        world.after(Duration.ofSeconds(1), () -> operator.release(bobsDesk.decide(7)));
         Promise<Integer> retry =
                 client.once("key", () -> client.lookup("payer", Paying.class).pay(100, next));
-        client.await(find("bob").decide(7));
-        world.run(Duration.ofMinutes(1));
+        world.run(Duration.ofSeconds(1));
 
         assertThat(retry.get()).isOne();
     }
@@ -355,10 +354,10 @@ class OnceTest extends ClientTestBase {
         assertThat(next.kernel()).isBetween(WEST, SOUTH - 1);
     }
 
-    private Promise<Integer> pay(long cents, Desk.Listener listener) {
+    private Promise<Integer> pay(long cents, Duration timeout, Desk.Listener listener) {
         Paying payer = client.await(client.lookup("payer", Paying.class));
         Promise<Long> code = payer.ask(client.export(Desk.Listener.class, listener));
-        return client.once("payment", () -> payer.pay(cents, code));
+        return client.once("payment", timeout, () -> payer.pay(cents, code));
     }
 
     /** Each pair of letters names two desks. */

@@ -116,9 +116,8 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     void callsKeepTheirOrderWhileLeadersRestartAndTheDeskMoves(long seed) {
         var random = new Random(seed);
         int calls = 12;
-        world.after(
-                Duration.ofSeconds(1 + random.nextInt(8)), () -> slow.resolver().resolve(ann));
         sendOnTheSlowPromiseAndDie();
+        world.after(Duration.ofSeconds(random.nextInt(8)), () -> slow.resolver().resolve(ann));
         for (int last = 2; last <= calls; last++) {
             Desk desk = random.nextInt(4) == 0 ? find("bob").next() : ann(Way.values()[random.nextInt(3)]);
             for (int number = 1; number <= last; number++) {
@@ -146,15 +145,17 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     void theyFollowACallOnAPromiseThatTheDeadProcessMadeItself() {
         Deferred<Desk> own = client.newPromise();
         own.resolver().resolve(find("bob").next());
-        var _ = client.once("first", () -> own.promise().as(Desk.class).note(1));
-        world.run(Duration.ofSeconds(1));
+        dieDuring(
+                process,
+                limit -> client.once(
+                        "first", limit, () -> own.promise().as(Desk.class).note(1)));
         client = process.restart();
 
         Deferred<Desk> again = client.newPromise();
         Desk desk = again.promise().as(Desk.class);
+        again.resolver().resolve(find("ann"));
         var _ = client.once("first", () -> desk.note(1));
         desk.tell(2);
-        again.resolver().resolve(find("ann"));
         resolveLate();
 
         assertThat(client.await(desk.notes())).containsExactly(1L, 2L);
@@ -298,11 +299,11 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     void laterCallsFollowInASessionWithNoName() {
         client = world.client("east");
         Desk first = find("bob").next();
+        world.after(Duration.ofSeconds(2), () -> slow.resolver().resolve(ann));
         var _ = client.once("first", () -> first.note(1));
         Desk desk = find("ann");
         var _ = client.once("first", () -> desk.note(1));
         desk.tell(2);
-        resolveLate();
         world.settle();
 
         assertThat(operator.await(ann.notes())).containsExactly(1L, 2L);
@@ -333,8 +334,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
     private void sendOnTheSlowPromiseAndDie() {
         Desk desk = find("bob").next();
-        var _ = client.once("first", () -> desk.note(1));
-        world.run(Duration.ofSeconds(1));
+        dieDuring(process, limit -> client.once("first", limit, () -> desk.note(1)));
         client = process.restart();
     }
 

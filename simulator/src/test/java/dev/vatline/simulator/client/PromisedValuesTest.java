@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -15,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A keyed request passes a vat's promise, whose value has other bytes on each attempt. */
 class PromisedValuesTest extends ClientTestBase {
@@ -70,15 +68,9 @@ class PromisedValuesTest extends ClientTestBase {
     }
 
     @Test
-    void norDoTheyIfTheFirstRequestWasSentEarly() {
-        client.await(payEarly());
-        assertThat(client.await(pay(new RenamedFee(2)))).isOne();
-    }
-
-    @Test
-    @ExpectedToFail(value = "the session cannot tell a value from its notes", withExceptions = Failure.class)
-    void norIfItsProcessDiedBeforeTheValueCame() {
-        var _ = payEarly();
+    void theNotesDoNotCountThoughTheFirstProcessDiedBeforeItsResult() {
+        var _ = pay(new Fee(2));
+        client.awaitSaved();
         client = process.restart();
         assertThat(client.await(pay(new RenamedFee(2)))).isOne();
     }
@@ -88,12 +80,6 @@ class PromisedValuesTest extends ClientTestBase {
         var fees = new TreeMap<>(Map.of("ann", 1L, "bob", 2L));
         client.await(pay(new LinkedHashMap<>(fees)));
         assertFails(() -> client.await(pay(new LinkedHashMap<>(fees.reversed()))), UNKNOWN, "KeyReused");
-    }
-
-    private Promise<Integer> payEarly() {
-        Promise<Integer> result = pay(new Fee(2));
-        client.await(client.export(Desk.Listener.class, Promise::of).hear(1));
-        return result;
     }
 
     private Promise<Integer> pay(Object value) {

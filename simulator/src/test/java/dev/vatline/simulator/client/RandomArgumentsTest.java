@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * One process sends a keyed request with random arguments, early or not, and repeats it at random moments. Each attempt reaches
+ * One process sends a keyed request with random arguments, and repeats it at random moments. Each attempt reaches
  * its objects by routes of its own. A true retry must get the first result, and another request must not.
  */
 class RandomArgumentsTest extends ClientTestBase {
@@ -182,7 +183,6 @@ class RandomArgumentsTest extends ClientTestBase {
     private void check(long key, List<Part> parts) {
         List<Promise<Long>> same = new ArrayList<>();
         List<Promise<Long>> others = new ArrayList<>();
-        // All are prepared first, since a plain call behind a retry holds up answers and decisions.
         List<Runnable> sends = new ArrayList<>();
         startMillis = 0;
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -193,7 +193,6 @@ class RandomArgumentsTest extends ClientTestBase {
             sends.add(() -> {
                 (isSame ? same : others).add(client.once("key " + key, block));
                 if (random.nextInt(3) > 0) {
-                    // An answer has a first request sent early.
                     var _ = client.export(Listener.class, Promise::of).hear(1);
                 }
                 world.run(Duration.ofMillis(pauseMillis));
@@ -277,11 +276,10 @@ class RandomArgumentsTest extends ClientTestBase {
     }
 
     private Listener promiseOf(Part part) {
-        Deferred<Listener> own = client.newPromise();
-        // A decision that passes the request's other targets would have to follow it.
+        var stage = new CompletableFuture<Listener>();
         Listener listener = reach(new Part(part.place, part.owner, VALUES + part.value));
-        world.after(Duration.ofMillis(delay()), () -> own.resolver().resolve(listener));
-        return own.promise().as(Listener.class);
+        world.after(Duration.ofMillis(delay()), () -> stage.complete(listener));
+        return client.promise(stage).as(Listener.class);
     }
 
     private Deferred<Long> deferred(Part part) {

@@ -40,10 +40,9 @@ class RandomRetriesTest extends ClientTestBase {
         return LongStream.range(0, Long.getLong("retries.seeds", 12));
     }
 
-    /** Answers have requests sent early. A retry cannot be compared while the first still waits, so here none does. */
     @ParameterizedTest
     @MethodSource("seeds")
-    void soItDoesInAProcessThatAnswersCalls(long seed) {
+    void eachRequestRunsOnceAndInOrderInAProcessThatAnswersCalls(long seed) {
         answersCalls = true;
         eachRequestRunsOnceAndInOrder(seed);
     }
@@ -64,9 +63,6 @@ class RandomRetriesTest extends ClientTestBase {
             var _ = replay(notes.subList(0, count));
             world.run(Duration.ofMillis(random.nextInt(800)));
             client = process.restart();
-            if (answersCalls) {
-                world.run(Duration.ofSeconds(15));
-            }
         }
 
         List<Integer> places =

@@ -65,7 +65,7 @@ public sealed interface Event {
     /** A request broke a rule, and none of its acts took effect. */
     record Refused(long request, Outcome.Failure failure) implements Event {}
 
-    /** Answers a request that {@linkplain FromClient.Once#asking asks} about a key. From version 5. */
+    /** Answers a request that {@linkplain FromClient.Once#asking asks} about a key. */
     record KeyFound(long request, KeyUse use) implements Event {}
 
     default int sizeBytes() {

@@ -57,12 +57,21 @@ public sealed interface FromClient {
      * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped. {@code result} then becomes
      * a promise for the first request's result, kept once, or fails if their fingerprints differ. A client sends it only once
      * the promises that it uses have settled, so what follows a repeat on the same objects also follows the first request.
-     * From version 5 it may send a first request sooner, with an {@link OpenSum}.
+     * A client of 0.5.0 may send a first request sooner, with an {@link OpenSum}.
      *
      * @param result a promise that the request makes and keeps once. It keeps and releases nothing else.
+     * @param onlyReads whether it takes the first request's result whatever that was, and saves no key. From version 6.
      */
-    record Once(String key, long result, Fingerprint fingerprint) {
-        /** For a request with no acts, which gets an {@link Event.KeyFound}. From version 5. */
+    record Once(String key, long result, Fingerprint fingerprint, boolean onlyReads) {
+        public Once(String key, long result, Fingerprint fingerprint) {
+            this(key, result, fingerprint, false);
+        }
+
+        public static Once reading(String key, long result) {
+            return new Once(key, result, new Fingerprint(0, 0, false), true);
+        }
+
+        /** For a request with no acts, which gets an {@link Event.KeyFound}. */
         public static Once asking(String key) {
             return finishing(key, new Fingerprint(0, 0, false));
         }
@@ -76,10 +85,10 @@ public sealed interface FromClient {
     /** Says that every event up to this number has been handled. */
     record Acknowledge(long event) implements FromClient {}
 
-    /** Asks for the {@link ToClient.Dependents} of a call that it has not answered. From version 5. */
+    /** Asks for the {@link ToClient.Dependents} of a call that it has not answered. */
     record AskDependents(long call) implements FromClient {}
 
-    /** Asks for the {@link ToClient.OpenKeys}, in the packet of its {@link Attach}. From version 5. */
+    /** Asks for the {@link ToClient.OpenKeys}, in the packet of its {@link Attach}. */
     record AskOpenKeys() implements FromClient {}
 
     /** Ends this incarnation, and releases what it holds. A session that is not lasting ends with it. */
@@ -126,7 +135,7 @@ public sealed interface FromClient {
                         .number(attach.ageMillis)
                         .flag(attach.isAskedAgain);
             case Request request ->
-                out.tag(1)
+                out.tag(request.once != null && request.once.onlyReads ? 6 : 1)
                         .number(request.sequence)
                         .list(request.acts, ClientActs::write)
                         .optional(
@@ -146,14 +155,14 @@ public sealed interface FromClient {
         int tag = in.tag();
         return switch (tag) {
             case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number(), in.number(), in.flag());
-            case 1 ->
+            case 1, 6 ->
                 new Request(
                         in.number(),
                         in.list(from -> {
                             quota.takeAct();
                             return ClientActs.read(from);
                         }),
-                        in.optional(from -> new Once(from.text(), from.name(), Fingerprint.read(from))),
+                        in.optional(from -> new Once(from.text(), from.name(), Fingerprint.read(from), tag == 6)),
                         in.optional(Trace::read));
             case 2 -> new Acknowledge(in.number());
             case 3 -> new Leave();

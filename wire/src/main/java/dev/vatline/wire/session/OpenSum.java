@@ -9,8 +9,8 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 
 /**
- * The {@linkplain Fingerprint.Details#whole whole sum} of a keyed request that is sent before its promises have settled. The session
- * finishes it. From version 5.
+ * The {@linkplain Fingerprint.Details#whole whole sum} of a keyed request that a client of 0.5.0 sends before its promises
+ * have settled. The session finishes it.
  */
 public record OpenSum(long known, List<Term> terms, List<Group> groups) {
     /** The session looks at all of them in one step. */
