@@ -104,7 +104,7 @@ public final class Node implements Acceptor {
         this.machine = machine;
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
-        time = new ClusterTime(firstLoop);
+        time = new ClusterTime(firstLoop, tuning.otherRegionsConfirmTime());
         self.setClock(() -> time.nowMillis(firstLoop));
         var incarnations = new Incarnations(
                 self, firstLoop.wallMillis(), machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
@@ -406,6 +406,16 @@ public final class Node implements Acceptor {
         @Override
         public void lost(int node) {
             adminRouter.lost(node);
+        }
+
+        @Override
+        public void heardCandidate(int node) {
+            firstLoop.execute(() -> clocks.heardCandidate(node));
+        }
+
+        @Override
+        public void lostReplication(int node) {
+            firstLoop.execute(() -> clocks.lost(node));
         }
 
         @Override

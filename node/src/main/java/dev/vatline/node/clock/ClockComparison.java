@@ -67,6 +67,10 @@ public final class ClockComparison {
     private final Confirmations confirmations;
     private final long startedMillis;
     private final Map<Integer, Long> unansweredSinceMillis = new TreeMap<>();
+
+    /** The far fellows whose connections have ended, and that have not answered since. */
+    private final Set<Integer> lostFellows = new TreeSet<>();
+
     private @Nullable ClockPeers chosen;
     private long chosenVersion;
     private @Nullable Round round;
@@ -88,13 +92,14 @@ public final class ClockComparison {
         this.time = time;
         this.isRestart = isRestart;
         this.whenKnown = whenKnown;
-        confirmations = new Confirmations(loop, this::peers, this::isSilent, this::askWitnesses);
+        confirmations = new Confirmations(loop, this::peers, this::isSilent, this::askWitnesses, time.alwaysAsksAfar());
         time.setReplicas(self.charter().layout().replicas());
         ownMillis = time.offsetMillis();
         startedMillis = loop.elapsedMillis();
         jumpedMillis = startedMillis;
 
         time.setConfirmer(then -> loop.execute(() -> confirmations.request(then)));
+        time.setSuspecter(() -> loop.execute(confirmations::suspectSleep));
     }
 
     public void start() {
@@ -118,6 +123,24 @@ public final class ClockComparison {
             }
             case PeerMessage.TellTime answer -> take(sender.node(), answer);
         }
+    }
+
+    /** Other regions close their connections to a node that sleeps. A failed attempt to connect again shows nothing new. */
+    public void lost(int peer) {
+        if (isFarFellow(peer) && lostFellows.add(peer)) {
+            time.suspectSleep();
+        }
+    }
+
+    /** Other regions seek votes when a leader sleeps. */
+    public void heardCandidate(int peer) {
+        if (isFarFellow(peer)) {
+            time.suspectSleep();
+        }
+    }
+
+    private boolean isFarFellow(int peer) {
+        return self.id() != ClusterMap.NOBODY && peers().farFellows().contains(peer);
     }
 
     private void tick() {
@@ -185,6 +208,7 @@ public final class ClockComparison {
             chosen = new ClockPeers(self.id(), charter);
             chosenVersion = charter.version();
             time.setMostSleepers(chosen.mostSleepers());
+            time.setSpread(!chosen.farFellows().isEmpty());
         }
         return chosen;
     }
@@ -230,6 +254,7 @@ public final class ClockComparison {
 
     private void take(int peer, PeerMessage.TellTime answer) {
         unansweredSinceMillis.remove(peer);
+        lostFellows.remove(peer);
         long nowMillis = loop.elapsedMillis();
         if (nowMillis - answer.askedMillis() > ROUND_MILLIS) {
             return;
@@ -291,7 +316,7 @@ public final class ClockComparison {
     /** Most of the jury decide. At a round's end so do fewer clocks, if all are within the tolerance of the time that it has. */
     private Optional<ClockMajority> verdict(Round of, boolean isOver) {
         List<ClockReading> all = of.readingsOf(of.peers);
-        boolean areEnough = time.isAgreed() || peers().speakUnopposed(of.answers.keySet());
+        boolean areEnough = time.isAgreed() || peers().speakAtStart(of.answers.keySet());
         return ClockMajority.among(of.readingsOf(peers().jury()), Math.max(2, peers().majority()))
                 .or(() -> isOver && areEnough && all.stream().allMatch(this::fits)
                         ? ClockMajority.among(all, Math.max(2, majorityOf(all.size())))

@@ -1,6 +1,7 @@
 package dev.vatline.node.clock;
 
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -40,6 +41,9 @@ final class ClockPeers {
     private final Map<String, Set<Integer>> jurorsByRegion = new TreeMap<>();
     private final boolean isPioneer;
 
+    /** Under {@code spread}, the nodes of other regions that it shares a group with. It commits nothing without them. */
+    private final Set<Integer> farFellows;
+
     ClockPeers(int self, Charter charter) {
         Member own = charter.map().node(self);
         int ids = charter.map().nodes().size();
@@ -63,6 +67,10 @@ final class ClockPeers {
         List<Member> apart =
                 near.stream().filter(node -> !node.place().equals(own.place())).toList();
         region = idsOf(near.stream());
+        farFellows = idsOf(others.stream()
+                .filter(node -> charter.layout().placement() == Placement.SPREAD
+                        && fellows.contains(node.id())
+                        && !region.contains(node.id())));
         isPioneer = near.size() <= MOST_NEIGHBOURS
                 || near.stream().filter(node -> node.id() < self).count() % (LEAST_PEERS + 1) == 0;
         otherZones = idsOf(apart.stream());
@@ -102,8 +110,15 @@ final class ClockPeers {
         return region.size() < LEAST_PEERS ? jury : neighbours;
     }
 
-    /** Up to two jurors from outside its region, of different regions if there are several. */
+    Set<Integer> farFellows() {
+        return farFellows;
+    }
+
+    /** A few nodes from outside its region: its far fellows, or else two jurors, of different regions if there are several. */
     Set<Integer> outsiders() {
+        if (!farFellows.isEmpty()) {
+            return farFellows;
+        }
         List<Integer> far = jurorsByRegion.values().stream()
                 .flatMap(Set::stream)
                 .filter(juror -> !region.contains(juror))
@@ -122,9 +137,10 @@ final class ClockPeers {
         return waitedMillis < patienceMillis ? usual : all();
     }
 
-    /** The jury and the witnesses. */
+    /** The jury, the witnesses and its far fellows. */
     Set<Integer> all() {
         Set<Integer> all = new TreeSet<>(jury);
+        all.addAll(farFellows);
         all.addAll(neighbours);
         return all;
     }
@@ -132,6 +148,10 @@ final class ClockPeers {
     /** How many nodes can sleep together, wherever they are, and be too few to be taken for most. */
     int mostSleepers() {
         return Math.clamp(majority() - 1, 1, MOST_NEIGHBOURS);
+    }
+
+    boolean hasOtherRegions() {
+        return !areNear(jury);
     }
 
     boolean areNear(Set<Integer> peers) {
@@ -152,6 +172,11 @@ final class ClockPeers {
     /** Whether these and this node are enough while no other is known to disagree. */
     boolean speakUnopposed(Set<Integer> peers) {
         return speakForRegion(peers) || speakForMostRegions(peers);
+    }
+
+    /** Whether a node that starts may go by these and itself. A region's clocks can share one wrong source. */
+    boolean speakAtStart(Set<Integer> peers) {
+        return speakUnopposed(peers) && (farFellows.isEmpty() || !areNear(peers));
     }
 
     /** Those that survive the loss of the largest region can be under half of the nodes. */

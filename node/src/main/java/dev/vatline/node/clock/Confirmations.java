@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of a node's kernels to have the time confirmed. Only a question that was asked after one can end it. That takes most
- * of the cluster, or else the node's whole region, as long as nobody is known to have a later time.
+ * of the cluster, or else the node's whole region, as long as nobody is known to have a later time. After a sign of sleep, one of
+ * them must be in another region.
  */
 final class Confirmations {
     /** The connections to peers may have ended during a sleep, and a question with them. */
@@ -44,9 +45,19 @@ final class Confirmations {
     /** The first request after the latest sign of a later time, until most of the cluster has confirmed one. Otherwise zero. */
     private long contested;
 
+    /** The first request after the latest sign of sleep, until another region has confirmed one. Otherwise zero. */
+    private long suspected;
+
+    private final boolean alwaysAsksAfar;
     private Loop.@Nullable Timer repeat;
 
-    Confirmations(Loop loop, Supplier<ClockPeers> peers, IntPredicate isSilent, Consumer<Set<Integer>> ask) {
+    Confirmations(
+            Loop loop,
+            Supplier<ClockPeers> peers,
+            IntPredicate isSilent,
+            Consumer<Set<Integer>> ask,
+            boolean alwaysAsksAfar) {
+        this.alwaysAsksAfar = alwaysAsksAfar;
         this.isSilent = isSilent;
         this.loop = loop;
         this.peers = peers;
@@ -58,7 +69,22 @@ final class Confirmations {
         if (repeat == null) {
             repeatAfter(HEAD_START_MILLIS);
         }
-        ask.accept(nearest.isEmpty() ? peers.get().witnesses() : nearest);
+        Set<Integer> asked = new TreeSet<>(nearest.isEmpty() ? peers.get().witnesses() : nearest);
+        if (needsOutsider()) {
+            asked.addAll(peers.get().outsiders());
+        }
+        ask.accept(asked);
+    }
+
+    /** Asks another region at once, so that its answer may come before a turn needs it. */
+    void suspectSleep() {
+        suspected = count + 1;
+        request(() -> {});
+    }
+
+    private boolean needsOutsider() {
+        return (alwaysAsksAfar && peers.get().hasOtherRegions())
+                || (suspected != 0 && !peers.get().farFellows().isEmpty());
     }
 
     /** How many there have been. */
@@ -95,7 +121,10 @@ final class Confirmations {
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .toList()) {
             agreeing.add(answer.getKey());
-            if (all.speakForCluster(agreeing, isSilent) || (contested == 0 && all.speakUnopposed(agreeing))) {
+            boolean areEnough =
+                    all.speakForCluster(agreeing, isSilent) || (contested == 0 && all.speakUnopposed(agreeing));
+            if (areEnough && !(needsOutsider() && all.areNear(agreeing))) {
+                suspected = answer.getValue() >= suspected ? 0 : suspected;
                 contested = answer.getValue() >= contested ? 0 : contested;
                 if (!all.areNear(agreeing) && all.areNear(all.witnesses())) {
                     // The neighbour that was missing may be back by the next question.
@@ -127,7 +156,7 @@ final class Confirmations {
 
     private void repeatAfter(long millis) {
         repeat = loop.schedule(millis * 1_000_000, () -> {
-            long leftMillis = NEIGHBOURS_MILLIS - longestWaitMillis();
+            long leftMillis = (needsOutsider() ? ASK_AGAIN_MILLIS : NEIGHBOURS_MILLIS) - longestWaitMillis();
             repeatAfter(leftMillis > 0 ? leftMillis : ASK_AGAIN_MILLIS);
             ask.accept(leftMillis > 0 ? peers.get().witnesses() : peers.get().all());
         });

@@ -39,7 +39,7 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
         }
     }
 
-    /** One node, or fewer than half. They are often neighbours, but never a whole region of three or more, which cannot tell. */
+    /** One node, or fewer than half. They are often neighbours, but a whole region of three or more only if it asks others. */
     private List<SimulatedNode> sleepers(List<SimulatedNode> shuffled, SplittableRandom dice) {
         List<SimulatedNode> nodes = new ArrayList<>(shuffled);
         if (dice.nextBoolean()) {
@@ -52,7 +52,7 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
             List<SimulatedNode> region = world.nodesIn(node.host().region());
             long awake =
                     region.stream().filter(each -> !sleepers.contains(each)).count();
-            if (sleepers.size() < wanted && (region.size() < 3 || awake > 1)) {
+            if (sleepers.size() < wanted && (region.size() < 3 || awake > 1 || setting.otherRegionsConfirmTime())) {
                 sleepers.add(node);
             }
         }

@@ -124,7 +124,7 @@ public record Setting(
      * The seed's programs, slowed down, in a run that {@linkplain Chore#DISTURB_CLOCKS disturbs clocks}. No other clock is wrong.
      */
     public static Setting disturbingClocks(long seed) {
-        return disturbingClocks(seed, new SplittableRandom(seed * 67).nextInt(2, 7));
+        return disturbingClocks(seed, seed % 4 == 3 ? 9 : new SplittableRandom(seed * 67).nextInt(2, 7));
     }
 
     static Setting disturbingClocks(long seed, int nodes) {
@@ -291,6 +291,10 @@ public record Setting(
         return kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
     }
 
+    boolean otherRegionsConfirmTime() {
+        return chores.contains(Chore.DISTURB_CLOCKS) && regions > 1 && new SplittableRandom(seed * 79).nextBoolean();
+    }
+
     List<String> regionNames() {
         return REGIONS.subList(0, regions);
     }
@@ -343,6 +347,7 @@ public record Setting(
         }
         tuning =
                 tuning.withRunningAhead(chores.contains(Chore.GATHER) || new SplittableRandom(seed * 73).nextBoolean());
+        tuning = tuning.withOtherRegionsConfirmingTime(otherRegionsConfirmTime());
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(

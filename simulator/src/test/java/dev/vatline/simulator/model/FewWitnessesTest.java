@@ -28,38 +28,6 @@ class FewWitnessesTest {
     private Desk desk;
 
     @Test
-    @ExpectedToFail(
-            value = "a lone node cannot tell a fast clock from a long outage",
-            withExceptions = AssertionError.class)
-    void theOnlyNodeFiresNoTimerEarlyIfItStartsByAFastClock() {
-        start(World.plan().regions("east").nodesPerRegion(1));
-        desk.remind("an hour", Duration.ofHours(1));
-        world.settle();
-        SimulatedNode only = world.node("east-0");
-        only.crash();
-
-        only.setClockError(TWO_DAYS);
-        only.restart();
-        world.run(MINUTE);
-        world.heal();
-
-        assertThat(client.await(desk.notes())).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "in a region of over nine, eight others confirm a node's time",
-            withExceptions = AssertionError.class)
-    void nineSleepersOfALargerRegionSeeTheTrueTime() {
-        start(World.plan().nodesPerRegion(10));
-
-        world.suspend(world.nodesIn("east").subList(0, 9), TWO_DAYS);
-        Instant woke = world.now();
-
-        assertThat(client.await(desk.time())).isAfter(woke.minusSeconds(1));
-    }
-
-    @Test
     void twoSleepersOfFiveSeeTheTrueTimeWhileTwoOthersAreDrained() {
         start(World.plan().regions("east").nodesPerRegion(5));
         for (String leaver : List.of("east-3", "east-4")) {

@@ -81,7 +81,8 @@ class FolderAcceptanceTest {
                         usual.maxClients(),
                         usual.balances(),
                         usual.peers(),
-                        usual.kernels()))
+                        usual.kernels(),
+                        usual.otherRegionsConfirmTime()))
                 .start();
         world.run(Duration.ofSeconds(4L * checkInSeconds + 1));
         node = world.node(NAME);
