@@ -100,6 +100,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Packets vouch for the time](vouching-packets.md) | Asking a peer only after input that brings no time of its own |
 | [Two machines that sleep together](clocks-of-two-sleepers.md) | Two witnesses, doubt that travels one hop, and the limit that stays |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
+| [Starting in a container](starting-in-a-container.md) | Paths, addresses, signals and the cache for quick starts |
 | [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Trial restores](trial-restores.md) | A copy holds its services' calls until an operator releases them |
@@ -112,6 +113,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The size of the source](size-of-the-source.md) | Why the source did not shrink, what restructuring saved, and what was left |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 | [Many sleepers](clocks-of-many-sleepers.md) | Which clocks must confirm the time, and what cannot be told apart |
+| [A region whose clocks are all wrong](clocks-of-a-region.md) | Signs of sleep, and when another region confirms the time |
 
 ## Programs and clients
 

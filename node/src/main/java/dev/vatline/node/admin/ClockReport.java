@@ -42,7 +42,7 @@ public record ClockReport(boolean isAgreed, boolean lacksWitness, long errorMill
     /** What is wrong with the node's clock, or empty. */
     String trouble() {
         if (!isAgreed) {
-            return "has found no other clock that agrees with its own";
+            return "has found too few other clocks that agree with its own";
         }
         StringJoiner troubles = new StringJoiner(", and ");
         if (Math.abs(errorMillis) > ClusterTime.TOLERANCE_MILLIS) {

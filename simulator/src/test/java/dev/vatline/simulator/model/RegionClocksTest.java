@@ -47,7 +47,7 @@ class RegionClocksTest {
         world.nodesIn("east").forEach(node -> node.setClockError(TWO_DAYS));
         world.nodesIn("east").forEach(SimulatedNode::restart);
         world.run(Duration.ofSeconds(30));
-        assertThat(health().problems()).anyMatch(problem -> problem.matches("east-0 .*clocks agree.*"));
+        assertThat(health().problems()).anyMatch(problem -> problem.matches("east-0 has found too few other clocks.*"));
         cut.mend();
         world.nodes().stream().filter(node -> !node.isUp()).forEach(SimulatedNode::restart);
         world.run(Duration.ofSeconds(30));
@@ -75,7 +75,8 @@ class RegionClocksTest {
         world.run(Duration.ofSeconds(15));
         assertThat(requests).hasSize(1);
 
-        world.network().reset(world.node("east-0").host(), farFollowers().getFirst().host());
+        world.network()
+                .reset(world.node("east-0").host(), farFollowers().getFirst().host());
         world.run(Duration.ofMillis(100));
 
         assertThat(requests).hasSizeGreaterThan(1);
@@ -91,7 +92,8 @@ class RegionClocksTest {
         Set<Long> requests = requestsSeenAfar();
 
         home.restart();
-        assertThat(world.runUntil(() -> !home.drivers().isEmpty(), Duration.ofMinutes(1))).isTrue();
+        assertThat(world.runUntil(() -> !home.drivers().isEmpty(), Duration.ofMinutes(1)))
+                .isTrue();
         world.run(Duration.ofMillis(1));
 
         assertThat(requests).anyMatch(request -> request > 0);

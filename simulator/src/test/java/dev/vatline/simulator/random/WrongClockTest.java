@@ -35,6 +35,21 @@ class WrongClockTest {
     }
 
     @Test
+    void randomRunsCatchARegionThatAsksNoOtherThoughItIsSetTo() throws ReflectiveOperationException {
+        LongFunction<String> symptom = new Ablation(
+                        ClusterTime.class.getName(),
+                        "alwaysAsksAfar",
+                        code -> code.iconst_0().ireturn())
+                .copyOf(Disturbed.class);
+
+        assertThat(LongStream.rangeClosed(1, 400)
+                        .filter(seed -> Setting.disturbingClocks(seed).otherRegionsConfirmTime())
+                        .mapToObj(symptom)
+                        .anyMatch(it -> it.startsWith("TIME")))
+                .isTrue();
+    }
+
+    @Test
     void randomRunsCatchAKernelThatGoesByItsLeadersClock() throws ReflectiveOperationException {
         Ablation trusting = new Ablation(
                 ClusterTime.class.getName(),
