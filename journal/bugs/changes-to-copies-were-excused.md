@@ -13,3 +13,5 @@ One case cannot be decided, and is a known issue. Two turns add 30 to the only c
 **Cost.** If the record's constructor may copy, a turn that gets a row twice, changes one copy and puts something else that it computed from it now fails, and must use `update`. A turn that updates one row many times holds each state until it ends.
 
 **Tests.** `UnsavedChangesTest`, `OutdatedCopiesTest`.
+
+Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).

@@ -12,3 +12,5 @@ A change before the put is judged as it was.
 Making the record again from its own components was tried first, to see whether it keeps them. But a constructor that sorts a copy of only an unsorted list then passed for one that checks, and a payment to oneself lost its debit in silence.
 
 **Tests.** `UnsavedChangesTest.aBatchThatWasTaken*`, `aPaymentToOneself*`, `PlainRecordsTest`. `soMayOneFromARecordThatCopies` is expected to fail.
+
+Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).

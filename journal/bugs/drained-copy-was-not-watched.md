@@ -9,3 +9,5 @@ Found by: an independent test of [the fix for harmless drains](harmless-drain-wa
 **Fix.** Only those changes are excused. The copy is watched as it is from then on.
 
 **Test.** `UnsavedChangesTest.aCopyThatWasDrainedIsStillWatched`.
+
+Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).

@@ -11,3 +11,5 @@ Found by: an independent test of [the stricter check of copies](changes-to-copie
 Both ways of being wrong are known issues. Nothing shows which copy a new collection was computed from.
 
 **Tests.** `UnsavedChangesTest`, `OutdatedCopiesTest`.
+
+Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).

@@ -11,3 +11,5 @@ Found by: an independent test of programs (by a model), on real nodes. The last 
 | A record with a null `Optional` was saved, and could not be read. | Its constructor was tried with null, but is given an empty one. | It is tried with what it will be given. |
 
 **Tests.** `SameAgainTest`, `RandomValuesTest`.
+
+Release 0.6.0 [keeps what a row shares, and refuses ranges](../copies-of-a-row.md#sharing-and-views).

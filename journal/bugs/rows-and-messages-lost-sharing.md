@@ -15,3 +15,5 @@ Found by: an independent test of that fix (by a model), on real nodes.
 For rows it is a known issue. Keeping their sharing is safe only for jars that are deployed from then on, and kernels would have to be told which those are.
 
 **Tests.** `SentCopiesTest`, `SameAgainTest`, `RandomValuesTest`.
+
+Release 0.6.0 [keeps what a row shares, and refuses ranges](../copies-of-a-row.md#sharing-and-views).

@@ -12,3 +12,5 @@ If what is put equals the unchanged copy, an older rule still fails the turn. On
 The runtime sees the same objects in both, and a needless refusal is the lesser harm.
 
 **Tests.** `UnsavedChangesTest.aPartOfAChangedCopy*` and `theSameObjectsFail*`. `evenIfItsNumbersAreSmall` and `evenIfThatPartHas*` are expected to fail.
+
+Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).

@@ -85,7 +85,7 @@ final class Dates {
         }
     }
 
-    private void write(CborWriter out) {
+    void write(CborWriter out) {
         out.head(Cbor.LIST, 3L * (fromOffset.size() + writers.count()));
         writers.write(out);
         fromOffset.forEach((offset, date) -> {

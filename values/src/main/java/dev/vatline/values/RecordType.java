@@ -13,9 +13,6 @@ public final class RecordType {
     /** The name of a method that is added to a deployed record if it is {@linkplain #isPlain plain}. No source can have it. */
     public static final String PLAIN_MARK = "plain-constructor";
 
-    /** The same, if it {@link #keepsCollections}. */
-    public static final String KEEPING_MARK = "keeping-constructor";
-
     private static final ClassValue<RecordType> TYPES = new PerClass<>(RecordType::new);
 
     private final Class<?> type;
@@ -26,7 +23,6 @@ public final class RecordType {
     private final int writer;
     private final int group;
     private final boolean isPlain;
-    private final boolean keepsCollections;
     private final Invoker constructor;
 
     private RecordType(Class<?> type) {
@@ -34,7 +30,6 @@ public final class RecordType {
         this.tag = SealedShape.tagOf(type);
         this.form = Migrator.methodsOf(type).size() + 1;
         this.isPlain = hasMark(type, PLAIN_MARK);
-        this.keepsCollections = isPlain || hasMark(type, KEEPING_MARK);
         RecordComponent[] components = type.getRecordComponents();
         List<String> names = new ArrayList<>();
         List<Field> declared = new ArrayList<>();
@@ -92,11 +87,6 @@ public final class RecordType {
     /** Whether its constructor is known to do nothing but keep its arguments. */
     public boolean isPlain() {
         return isPlain;
-    }
-
-    /** Whether its constructor is known to keep the very collections and records that it is given, whatever it checks. */
-    public boolean keepsCollections() {
-        return keepsCollections;
     }
 
     void prepare() {

@@ -1,6 +1,8 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Remote;
+import dev.vatline.wire.Value;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -35,6 +37,16 @@ public final class SharedValues {
             groups.put((Integer) in.nextValue(Scalar.INT), group);
             in.nextItem();
         }
+    }
+
+    /** The places that {@link ValueWriter#endWithRepeats} listed, or null if the value shares nothing. */
+    public static @Nullable SharedValues after(Value value) {
+        int offset = new CborReader(value.bytes()).offsetAfterDates();
+        if (offset < 0) {
+            return null;
+        }
+        byte[] pairs = Arrays.copyOfRange(value.bytes(), offset, value.bytes().length - 1);
+        return ValueReader.read(new Value(pairs, Value.EMPTY.references()), SharedValues::new);
     }
 
     /** What to throw if what was shared has not been read so. */

@@ -6,6 +6,7 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.PastUpgrades;
 import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.program.RangeCalls;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import java.util.ArrayList;
@@ -78,6 +79,13 @@ final class ProgramsCheck {
         HostSettings.standardize();
         try {
             var _ = LoadedProgram.load(jar).requireStillFit(() -> jar);
+            List<String> ranges = RangeCalls.in(jar);
+            if (!ranges.isEmpty()) {
+                notes.add(
+                        ("The program %s makes ranges or reversed views of sets or maps. A turn that saves one in a field"
+                                        + " or a row will fail, so save a copy, such as new TreeMap<>(range):%n%s")
+                                .formatted(program, String.join("\n", ranges)));
+            }
         } catch (ProgramRefused why) {
             notes.add("The program %s will not run, so its vats will wait for an upgrade:%n%s"
                     .formatted(program, why.getMessage()));

@@ -18,62 +18,23 @@ import java.lang.classfile.attribute.RecordAttribute;
 import java.lang.classfile.attribute.RecordComponentInfo;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
-import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LoadInstruction;
-import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/**
- * Marks each record whose constructor only keeps its arguments. It cannot refuse or change a value, so nothing need test that. One that
- * does more, but copies no collection, gets another mark.
- */
+/** Marks each record whose constructor only keeps its arguments. It cannot refuse or change a value, so nothing need test that. */
 public final class PlainRecords {
-    /** The descriptors of types that hold no collection. */
-    private static final Pattern SIMPLE = Pattern.compile(".|Ljava/(lang/String|(math|time)/\\w+);");
-
     private PlainRecords() {}
 
     public static ClassModel mark(ClassModel model, ClassFile files) {
         RecordAttribute record = model.findAttribute(Attributes.record()).orElse(null);
-        if (record == null || !keepsCollections(model, record.components())) {
+        if (record == null || !isPlain(model, record.components())) {
             return model;
         }
-        String mark = isPlain(model, record.components()) ? RecordType.PLAIN_MARK : RecordType.KEEPING_MARK;
-        return files.parse(
-                files.transformClass(model, ClassTransform.endHandler(out -> Initializers.addMark(mark, out))));
-    }
-
-    private static boolean keepsCollections(ClassModel model, List<RecordComponentInfo> components) {
-        List<CodeElement> code = constructorOf(model, components)
-                .filter(element -> element instanceof Instruction || element instanceof LabelTarget)
-                .toList();
-        int slot = 1;
-        for (RecordComponentInfo component : components) {
-            if (!SIMPLE.matcher(component.descriptor().stringValue()).matches() && !keeps(code, component, slot)) {
-                return false;
-            }
-            slot += TypeKind.from(component.descriptorSymbol()).slotSize();
-        }
-        return true;
-    }
-
-    /** Whether the parameter is never assigned, and nothing else can reach its field. Another value could come by a label. */
-    private static boolean keeps(List<CodeElement> code, RecordComponentInfo component, int slot) {
-        boolean isLoaded = false;
-        for (CodeElement element : code) {
-            boolean setsField = element instanceof FieldInstruction field
-                    && field.opcode() == Opcode.PUTFIELD
-                    && field.name().equalsString(component.name().stringValue());
-            if ((setsField && !isLoaded) || (element instanceof StoreInstruction store && store.slot() == slot)) {
-                return false;
-            }
-            isLoaded = element instanceof LoadInstruction load && load.slot() == slot;
-        }
-        return true;
+        return files.parse(files.transformClass(
+                model, ClassTransform.endHandler(out -> Initializers.addMark(RecordType.PLAIN_MARK, out))));
     }
 
     private static Stream<CodeElement> constructorOf(ClassModel model, List<RecordComponentInfo> components) {

@@ -4,18 +4,23 @@ import dev.vatline.runtime.vat.Contents.Container;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The values that one turn has got from tables or put in them, and could still change in place to no effect. */
+/**
+ * The values that one turn has got from tables or put in them, and could still change in place to no effect. While the turn has
+ * one copy of a row, a later put wins. {@link Twins} judges a row with several.
+ */
 @SuppressWarnings("ReferenceEquality")
 final class RowCopies {
     private static final class Row {
@@ -29,15 +34,17 @@ final class RowCopies {
 
         /** Most rows are got at most once and put once, and need none. */
         @Nullable
-        EarlierCopies earlier;
-
-        /** The copy that such a put replaced, in case another follows. */
-        List<Contents> spent = List.of();
+        Twins twins;
 
         Row(String table) {
             this.table = table;
         }
     }
+
+    /** A collection that a row was read with in two places. */
+    private record Shared(Container container, Supplier<String> row) {}
+
+    private final List<Shared> shared = new ArrayList<>(0);
 
     /** By table, then by whole key. */
     private final Map<RowTable<?, ?>, Map<byte[], Row>> tables = new LinkedHashMap<>();
@@ -66,6 +73,27 @@ final class RowCopies {
         newlyReturned.add(copy);
     }
 
+    /**
+     * Notes a copy whose row holds something twice. A change to that would reach both places, where release 0.5.0 changed one.
+     * Nothing shows which a program means.
+     */
+    void gotWithSharing(Object value, Supplier<String> row) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        for (Container container : Contents.of(value).containers()) {
+            if (!seen.add(container.object())) {
+                shared.add(new Shared(container, row));
+            }
+        }
+    }
+
+    /** Notes that a table has said that it has no such row. */
+    void missed(RowTable<?, ?> table, byte[] key) {
+        Row row = tables.getOrDefault(table, Map.of()).get(key);
+        if (row != null && row.twins != null) {
+            row.twins.read(List.of());
+        }
+    }
+
     /** Notes a value that a table has returned as a row's, though the program made it. */
     void returned(@Nullable Object value) {
         newlyReturned.add(Contents.of(value));
@@ -79,16 +107,12 @@ final class RowCopies {
     /**
      * A null value is a removal. The turn is charged for noting each copy, but not for comparing them, which keeps about as much again.
      *
-     * @param updated the copy that the value was made from, if that is known
+     * @param updated the copy that {@code update} gave to the function whose result is put
      */
     void put(RowTable<?, ?> table, byte[] key, @Nullable Object value, @Nullable Object updated) {
         Row row = row(table, key);
         Contents put = Contents.of(value);
-        Contents copy = row.got.isEmpty() ? Contents.NONE : row.got.getFirst();
-        boolean isFirst = row.put == Contents.NONE && row.got.size() < 2;
-        if (isFirst && (copy.value() == value || !copy.hasChanged())) {
-            row.spent = copy.value() == value ? List.of() : row.got;
-        } else {
+        if (row.twins != null || row.got.size() + (row.put == Contents.NONE ? 0 : 1) > 1) {
             uncharged.accept(() -> replace(row, put, updated));
         }
         row.put = put;
@@ -97,17 +121,19 @@ final class RowCopies {
     }
 
     private void replace(Row row, Contents put, @Nullable Object updated) {
-        if (row.earlier == null) {
-            row.earlier = new EarlierCopies(this::wasReturned);
-            row.earlier.spend(row.spent, row.put);
+        Twins twins = row.twins == null ? new Twins(row.put, this::wasReturned) : row.twins;
+        row.twins = twins;
+        if (!row.got.isEmpty()) {
+            twins.read(row.got);
+            row.got = List.of();
         }
-        if (row.earlier.wouldBeUndoneBy(put)) {
+        if (twins.wouldUndoAChange(put)) {
             throw new ValueException(
                     ValueException.Kind.UNSAVED_CHANGE,
                     "two copies of one row of table " + row.table
                             + " were changed and put, so the first change would be lost: use update");
         }
-        row.earlier.replace(row.put, row.got, put, updated);
+        twins.put(put, updated);
     }
 
     /**
@@ -115,6 +141,13 @@ final class RowCopies {
      * again in another row or in a field. It may also empty one, unless a table returned it and a map's value would be emptied too.
      */
     void requireSaved(Supplier<Stream<@Nullable Object>> fields) {
+        for (Shared each : shared) {
+            if (each.container.hasChanged()) {
+                throw ValueException.unsupported(each.row.get()
+                        + " holds one collection or array in two places, and the turn changed it: change a copy, such as"
+                        + " new ArrayList<>(it), and put that in each place that should have the change");
+            }
+        }
         for (Map<byte[], Row> rows : tables.values()) {
             for (Row row : rows.values()) {
                 for (Contents copy : row.got) {
@@ -122,25 +155,27 @@ final class RowCopies {
                         throw unsaved(row, "get");
                     }
                 }
-                if (isAnyLost(row.put.containers(), true, fields)) {
+                if (isAnyLost(row.put.containers(), Container::hasChanged, fields)) {
                     throw unsaved(row, "put");
                 }
-                // Once the row is removed, a change to an outdated copy would have been lost with a map too.
-                if (row.earlier != null
-                        && !row.put.containers().isEmpty()
-                        && (isAnyLost(row.earlier.outdated(), false, fields)
-                                || isAnyLost(row.earlier.standingForItems(), true, fields))) {
-                    throw unsaved(row, "get");
+                // Once the row is removed, a change to another copy would have been lost with a map too.
+                if (row.twins != null
+                        && row.put.value() != null
+                        && (isAnyLost(row.twins.watched(), Container::hasChanged, fields)
+                                || isAnyLost(row.twins.leftOut(), _ -> true, fields))) {
+                    throw new ValueException(
+                            ValueException.Kind.UNSAVED_CHANGE,
+                            "the turn has two copies of one row of table " + row.table
+                                    + ", and changed one that it did not put: use update, or get the row only once");
                 }
             }
         }
     }
 
     private boolean isAnyLost(
-            Collection<Container> containers, boolean emptyingCounts, Supplier<Stream<@Nullable Object>> fields) {
+            List<Container> containers, Predicate<Container> isChanged, Supplier<Stream<@Nullable Object>> fields) {
         for (Container container : containers) {
-            if (container.hasChanged()
-                    && (!Contents.isEmpty(container.object()) || (emptyingCounts && wasReturned(container)))) {
+            if (isChanged.test(container) && (!Contents.isEmpty(container.object()) || wasReturned(container))) {
                 saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
                 if (!saved.contains(container.object())) {
                     return true;

@@ -28,23 +28,4 @@ class PlainRecordsTest {
         Class<?> record = program.durableClass("app.App").getClassLoader().loadClass("app.R");
         assertThat(RecordType.of(record).isPlain()).isEqualTo(isPlain);
     }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            true  | ''
-            true  | R { if (n < 0) throw new IllegalArgumentException(); for (Long each : a) Objects.requireNonNull(each); }
-            true  | R { s = s.strip(); n = Math.abs(n); }
-            false | R { b = List.copyOf(b); }
-            false | R { if (n > 5) a = new ArrayList<>(a); }
-            false | R(long n, String s, List<Long> a, List<Long> b) { this.n = n; this.s = s; this.a = b; this.b = a; }
-            false | R(long n, String s, List<Long> a, List<Long> b) { this.n = n; this.s = s; this.a = n > 5 ? List.copyOf(a) : a; this.b = b; }
-            """)
-    void oneThatOnlyChecksKeepsItsCollections(boolean keeps, String constructor) throws ClassNotFoundException {
-        LoadedProgram program = LoadedProgram.load(Jars.compile(
-                "class App extends Durable<Void> { R r; } record R(long n, String s, List<Long> a, List<Long> b) { %s }"
-                        .formatted(constructor)));
-
-        Class<?> record = program.durableClass("app.App").getClassLoader().loadClass("app.R");
-        assertThat(RecordType.of(record).keepsCollections()).isEqualTo(keeps);
-    }
 }

@@ -3,10 +3,8 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a turn saves behaves in the next as it would have in that one, or the turn fails. */
 class SameAgainTest {
@@ -30,6 +28,13 @@ class SameAgainTest {
             sealed interface P extends Remote {} static final class B extends Durable<Void> implements P {} P p; | p = new B(); | sealed
             Batch b; List<Long> l;                | b = new Batch(List.of()); l = b.cents();                    | would come back as two
             List<Long> l; Map<Long, Batch> m;     | m = Map.of(1L, new Batch(List.of())); l = m.get(1L).cents(); | would come back as two
+            SortedMap<Long, Long> m;              | m = new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).tailMap(2L);      | new TreeMap<>(range)
+            Set<Long> s;                          | s = new LinkedHashSet<>(Set.of(1L)).reversed();             | new LinkedHashSet<>(reversed)
+            Map<Long, Long> m;                    | m = Collections.synchronizedMap(new LinkedHashMap<Long, Long>().reversed()); | without its direction
+            Table<Long, Set<Long>> t = table();   | t.put(1L, new TreeSet<>(Set.of(1L, 3L)).headSet(2L));       | a row of table t: a range
+            Table<Long, List<List<Long>>> t = table(); | var l = new ArrayList<Long>(); t.put(1L, List.of(l, l.reversed())); | is a view of another
+            Table<Long, Two<Map<Long, Long>, Set<Long>>> t = table(); | var m = new HashMap<Long, Long>(); t.put(1L, new Two<>(m, m.keySet())); | is a view of another
+            Table<Long, Two<Batch, List<Long>>> t = table(); | var b = new Batch(List.of(5L)); t.put(1L, new Two<>(b, b.cents())); | would come back as two
             Note n;                               | n = new Note(null);                                         | Note refused its components
             Taxed t;                              | t = new Taxed(new Bill(1, 1));                              | would change bill
             Hash h; byte[] last;                  | h = new Hash(new byte[1]); last = h.bytes();                | would come back as two
@@ -67,51 +72,13 @@ class SameAgainTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            SortedMap<Long, Long> m;                         | m = new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).tailMap(2L);                  | m         | {3=3}
-            Table<Long, Set<Long>> t = table();              | t.put(1L, new TreeSet<>(Set.of(1L, 3L)).headSet(2L));                   | t.get(1L) | [1]
-            Table<Long, Two<Batch, List<Long>>> t = table(); | var b = new Batch(List.of(5L)); t.put(1L, new Two<>(b, b.cents()));     | t.get(1L).other() | [5]
+            SortedMap<Long, Long> m;                         | m = new TreeMap<>(new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).tailMap(2L)); | m.put(1L, 1L) + ' ' + m | null {1=1, 3=3}
+            Table<Long, Set<Long>> t = table();              | t.put(1L, new TreeSet<>(new TreeSet<>(Set.of(1L, 3L)).headSet(2L)));    | t.get(1L) | [1]
+            Table<Long, Set<Long>> t = table();              | t.put(1L, new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).keySet());              | t.get(1L) | [1, 3]
+            Table<Long, List<Long>> t = table();             | t.put(1L, new ArrayList<>(List.of(1L, 2L, 3L)).subList(0, 2).reversed()); | t.get(1L) | [2, 1]
             Table<Long, Feed.Slot<Two<Map<Long, Long>, Set<Long>>>> t = table(); | var m = new HashMap<>(Map.of(1L, 5L)); Feed.append(t, new Two<>(m, m.keySet())); | t.read(t.all(), 9).rows().toString().contains('other=[1]') | true
             """)
-    void aViewThatIsOnlyReadIsSaved(String fields, String statements, String expression, String expected) {
+    void aCopyOrAViewWithNoRulesIsSaved(String fields, String statements, String expression, String expected) {
         theRestDoes(fields, statements, expression, expected);
-    }
-
-    @Test
-    @ExpectedToFail(value = "Deployed programs rely on getting plain copies", withExceptions = AssertionError.class)
-    void whatARowSharesIsKeptOrRefused() {
-        requireRowFollowsOrIsRefused("l");
-    }
-
-    @Test
-    @ExpectedToFail(value = "Deployed programs rely on getting plain copies", withExceptions = AssertionError.class)
-    void aViewInsideARowIsKeptOrRefused() {
-        requireRowFollowsOrIsRefused("l.reversed()");
-    }
-
-    @Test
-    @ExpectedToFail(value = "Deployed programs rely on getting plain copies", withExceptions = AssertionError.class)
-    void aSetsDirectionIsKeptOrRefused() {
-        requireKeptOrRefused(
-                "Set<Long> s;",
-                "s = new LinkedHashSet<>(Set.of(1L)).reversed();",
-                "s.add(2L) + ' ' + s",
-                "true [2, 1]");
-    }
-
-    private static void requireRowFollowsOrIsRefused(String second) {
-        requireKeptOrRefused(
-                "Table<Long, List<List<Long>>> t = table();",
-                "var l = new ArrayList<Long>(); t.put(1L, List.of(l, " + second + "));",
-                "t.update(1L, l -> { l.get(0).add(1L); return l; })",
-                "[[1], [1]]");
-    }
-
-    private static void requireKeptOrRefused(String fields, String statements, String expression, String expected) {
-        Versions app = new Versions(
-                source(fields, "case 'save' -> { %s return Promise.of(''); }".formatted(statements), expression));
-
-        if (!app.run("save").startsWith("failed: UnsupportedType")) {
-            assertThat(app.run("")).isEqualTo(expected);
-        }
     }
 }

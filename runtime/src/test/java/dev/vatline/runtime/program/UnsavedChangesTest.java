@@ -3,14 +3,11 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A turn fails if it changes a row's copy and does not put it back. */
 class UnsavedChangesTest {
@@ -24,9 +21,6 @@ class UnsavedChangesTest {
               dues.put(1L, new Due(List.of(1L), new ArrayDeque<>(List.of(5L, 6L))));
               queues.put(1L, new ArrayDeque<>(List.of(5L))); }""";
 
-    private static final String KEEP_THREE =
-            "var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 3)));";
-
     private static String run(String statements) {
         return new Versions(source(MEMBERS, "case '' -> { %s }".formatted(statements), "t.get(1L).holds()")).run("");
     }
@@ -39,7 +33,11 @@ class UnsavedChangesTest {
                 "t.get(1L).holds().add(30L); t.put(1L, new Acct(70, t.get(1L).holds()));",
                 "t.update(1L, a -> a).holds().add(30L); t.update(1L, a -> a);",
                 "Acct a = t.get(1L), b = t.get(1L); for (Acct c : List.of(a, b)) { c.holds().add(2L); t.put(1L, new Acct(0, c.holds())); }",
-                "Acct a = t.update(1L, old -> old); t.get(1L).holds().add(30L); t.put(1L, new Acct(70, a.holds()));",
+                "var d = dues.update(1L, old -> old); dues.get(1L).holds().add(30L); dues.put(1L, new Due(d.holds(), d.due()));",
+                "var q = queues.get(1L); queues.put(1L, q); queues.update(1L, same -> same); q.add(9L);",
+                "Deque<Long> a = queues.get(1L), b = queues.get(1L); queues.put(1L, new ArrayDeque<>(b)); a.add(9L); queues.put(1L, new ArrayDeque<>(b));",
+                "Deque<Long> from = queues.get(1L), to = queues.get(1L); to.add(from.poll()); queues.remove(1L); queues.put(1L, to);",
+                "Deque<Long> from = queues.get(1L), to = queues.get(1L); to.add(from.poll()); queues.remove(1L); queues.put(1L, new ArrayDeque<>(to));",
                 "Acct a = t.get(1L), b = t.update(1L, old -> old); t.put(1L, new Acct(0, b.holds())); t.put(1L, a); b.holds().add(2L);",
                 "queues.update(1L, q -> q).clear();",
                 "var q = queues.get(1L); queues.update(1L, same -> same); queues.update(1L, same -> same); q.clear();",
@@ -56,7 +54,12 @@ class UnsavedChangesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             bills.get(1L).set(0, new Bill('b', false));                                                  | [1]
-            t.get(1L); Acct a = t.get(1L); a.holds().add(2L); t.put(1L, new Acct(70, a.holds()));        | [1, 2]
+            t.get(1L); Acct a = t.get(1L); a.holds().add(2L); t.put(1L, a);                              | [1, 2]
+            t.get(1L); t.update(1L, a -> { a.holds().add(2L); return new Acct(70, a.holds()); });        | [1, 2]
+            t.update(1L, a -> a); Acct b = t.get(1L); b.holds().add(2L); t.put(1L, new Acct(70, b.holds())); | [1, 2]
+            lists.put(1L, List.of(1L)); lists.get(1L); var l = lists.get(1L); l.add(2L); lists.put(1L, l.subList(1, 2)); | [1]
+            Due a = dues.get(1L), b = dues.get(1L); a.holds().add(2L); b.due().poll(); dues.put(1L, new Due(a.holds(), b.due())); | [1]
+            queues.get(1L); var q = queues.get(1L); q.poll(); queues.remove(1L); if (!queues.containsKey(1L)) queues.put(1L, new ArrayDeque<>()); | [1]
             t.get(1L); Acct old = t.get(1L); t.put(1L, new Acct(0, List.of())); old.holds().add(2L);     | []
             for (long n = 2; n < 5; n++) { var l = t.get(1L).holds(); l.add(n); t.put(1L, new Acct(0, l.subList(1, 2))); } | [4]
             Acct a = t.update(1L, old -> old); a.holds().clear(); t.put(1L, a);                          | []
@@ -69,12 +72,9 @@ class UnsavedChangesTest {
     @ValueSource(
             strings = {
                 "var q = queues.get(1L); queues.update(1L, old -> new ArrayDeque<>()); q.poll();",
-                "var q = queues.get(1L); queues.update(1L, old -> { old.clear(); return old; }); q.poll();",
-                "var q = queues.get(1L); queues.update(1L, old -> old); q.poll(); queues.put(1L, new ArrayDeque<>(List.of(9L)));",
                 "var q = queues.get(1L); queues.update(1L, ArrayDeque::new); q.add(9L);",
                 "var d = dues.get(1L); dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.due().clear();",
                 "var d = dues.update(1L, a -> a); dues.update(1L, a -> new Due(a.holds(), new ArrayDeque<>())); d.due().poll();",
-                "var rest = new ArrayDeque<>(List.of(queues.get(1L).poll())); queues.update(1L, old -> rest);",
                 "queues.update(1L, q -> q); queues.put(1L, new ArrayDeque<>(List.of(queues.get(1L).poll())));"
             })
     void aCollectionThatTheRowNoLongerHasMayBeUsedUp(String statements) {
@@ -98,20 +98,9 @@ class UnsavedChangesTest {
                 .startsWith("failed: UnsavedChange");
     }
 
-    @Test
-    void aBatchThatWasTakenFromACheckedRecordMayBeSorted() {
-        requireBatchMayBeSorted("if (n < 0) throw new IllegalArgumentException();");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A constructor that copies would hide that it is put back",
-            withExceptions = AssertionError.class)
-    void soMayOneFromARecordThatCopies() {
-        requireBatchMayBeSorted("due = new ArrayList<>(due);");
-    }
-
-    private static void requireBatchMayBeSorted(String constructor) {
+    @ParameterizedTest
+    @ValueSource(strings = {"if (n < 0) throw new IllegalArgumentException();", "due = new ArrayList<>(due);"})
+    void aBatchThatWasTakenFromARecordMayBeSorted(String constructor) {
         String members = """
                 record R(long n, List<Long> due, List<Long> owners) { R { %s } }
                 Table<Long, R> t = table(); A() { t.put(1L, new R(1, List.of(2L), List.of(7L))); }""".formatted(constructor);
@@ -134,70 +123,46 @@ class UnsavedChangesTest {
         assertThat(app.run("")).isEqualTo("20");
     }
 
-    @Test
-    void aChangeToASecondCopyFailsTheTurnIfWhatIsPutIsLikeNeither() {
-        assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
-                .startsWith("failed: UnsavedChange");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));",
+                "queues.get(1L).poll(); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));",
+                "queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek() + 1)));",
+                "t.get(1L); Acct a = t.get(1L); a.holds().add(2L); t.put(1L, new Acct(70, a.holds()));",
+                "var q = queues.get(1L); queues.update(1L, old -> { old.clear(); return old; }); q.poll();",
+                "var q = queues.get(1L); queues.update(1L, old -> old); q.poll(); queues.put(1L, new ArrayDeque<>(List.of(9L)));",
+                "var rest = new ArrayDeque<>(List.of(queues.get(1L).poll())); queues.update(1L, old -> rest);"
+            })
+    void aChangedCopyThatIsNotPutFailsATurnThatHasTwo(String statements) {
+        assertThat(run(statements)).startsWith("failed: UnsavedChange").contains("two copies", "use update");
     }
 
-    @Test
-    void soItDoesIfTheRowsNumbersAreLarge() {
-        assertThat(runOnNumbers(900, "t.get(1L).add(30L); t.update(1L, old -> List.of(old.get(0), 6L));"))
-                .startsWith("failed: UnsavedChange");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            9   | t.get(1L).add(1L); t.update(1L, List::copyOf);
+            900 | t.get(1L).add(30L); t.update(1L, old -> List.of(old.get(0), 6L));
+            9   | var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 2)));
+            900 | var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 2)));
+            9   | var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 3)));
+            900 | var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 3)));
+            """)
+    void theSizeOfARowsNumbersDoesNotDecideWhetherATurnFails(long first, String statements) {
+        assertThat(runOnNumbers(first, statements)).startsWith("failed: UnsavedChange");
     }
 
-    @Test
-    void aPartOfAChangedCopyMayBePut() {
-        assertAPartIsPut(900);
-    }
-
-    @Test
-    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
-    void evenIfThatPartHasOnlySmallNumbers() {
-        assertAPartIsPut(9);
-    }
-
-    private static void assertAPartIsPut(long first) {
+    @ParameterizedTest
+    @ValueSource(longs = {9, 900})
+    void updateMayReturnAPartOfTheCopyThatItChanged(long first) {
         assertThat(runOnNumbers(
-                        first, "var l = t.get(1L); l.add(1L); t.update(1L, _ -> List.copyOf(l.subList(0, 2)));"))
-                .isEqualTo(List.of(first, first - 1).toString());
-    }
-
-    @Test
-    void soMayAPartThatEqualsTheOldRow() {
-        assertThat(runOnNumbers(900, KEEP_THREE)).isEqualTo("[900, 899, 898]");
-    }
-
-    @Test
-    @ExpectedToFail(value = "Small numbers are the same objects in every copy", withExceptions = AssertionError.class)
-    void evenIfItsNumbersAreSmall() {
-        assertThat(runOnNumbers(9, KEEP_THREE)).isEqualTo("[9, 8, 7]");
-    }
-
-    @Test
-    void theSameObjectsFailTheTurnIfTheyCameFromTheOtherCopy() {
-        assertThat(runOnNumbers(9, "t.get(1L).add(1L); t.update(1L, List::copyOf);"))
-                .startsWith("failed: UnsavedChange");
+                        first, "t.get(1L); t.update(1L, l -> { l.add(1L); return List.copyOf(l.subList(2, 4)); });"))
+                .isEqualTo(List.of(first - 2, 1L).toString());
     }
 
     private static String runOnNumbers(long first, String statements) {
         String members = "Table<Long, List<Long>> t = table(); A() { t.put(1L, List.of(%dL, %dL, %dL)); }"
                 .formatted(first, first - 1, first - 2);
         return new Versions(source(members, "case '' -> { %s }".formatted(statements), "t.get(1L)")).run("");
-    }
-
-    @Test
-    @ExpectedToFail(value = "A turn may use up a copy that it only reads", withExceptions = AssertionError.class)
-    void soDoesTakingAnItemFromIt() {
-        assertThat(run("queues.get(1L).poll(); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek(), 6L)));"))
-                .startsWith("failed: UnsavedChange");
-    }
-
-    @Test
-    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
-    void soDoesAddingOneIfWhatIsPutHasNoneOfTheRowsItems() {
-        assertThat(run("queues.get(1L).add(30L); queues.update(1L, q -> new ArrayDeque<>(List.of(q.peek() + 1)));"))
-                .startsWith("failed: UnsavedChange");
     }
 
     private static String runOnTexts(String statements) {
@@ -220,25 +185,17 @@ class UnsavedChangesTest {
                 "nets.get(1L).merge('a', 30L, Long::sum); nets.update(1L, net -> plus(net, 'b'));",
                 "List<String> a = t.get(1L), b = t.get(1L); a.add('debit'); b.add('credit'); t.put(1L, plus(a, 'c')); t.put(1L, plus(b, 'c'));",
                 "Log a = logs.get(1L), b = logs.get(1L); a.tags().add('fee'); logs.put(1L, new Log(a.lines(), b.tags()));",
-                "Log a = logs.get(1L), b = logs.get(1L); a.lines().add('fee'); logs.put(1L, new Log(b.lines(), a.lines().subList(0, 1)));"
+                "Log a = logs.get(1L), b = logs.get(1L); a.lines().add('fee'); logs.put(1L, new Log(b.lines(), a.lines().subList(0, 1)));",
+                "logs.get(1L); var l = logs.get(1L).lines(); l.add('c'); logs.put(1L, new Log(l.subList(1, 3), List.of()));",
+                "t.get(1L); var l = t.get(1L); l.add('c'); t.put(1L, List.of(l.get(0)));",
+                "var l = t.get(1L); l.add('c'); t.update(1L, old -> List.of(l.get(0)));",
+                "var due = t.get(1L); due.remove('b'); t.update(1L, old -> List.of(old.get(1)));",
+                "Collections.reverse(t.get(1L)); t.update(1L, old -> plus(old, 'c'));",
+                "nets.get(1L).merge('a', 900L, Long::sum); nets.update(1L, net -> plus(plus(net, 'a'), 'b'));",
+                "var own = new ArrayList<>(List.of('x')); t.put(1L, own); own.add('y'); t.update(1L, old -> plus(old, 'c'));"
             })
-    void theItemsThatArePutShowThatAnotherCopyWasUsed(String statements) {
+    void aChangeToASecondCopyFailsTheTurnWhateverItsItemsAre(String statements) {
         assertThat(runOnTexts(statements)).startsWith("failed: UnsavedChange");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            logs.get(1L); var l = logs.get(1L).lines(); l.add('c'); logs.put(1L, new Log(l.subList(1, 3), List.of())); | [a, b][b, c]
-            t.get(1L); var l = t.get(1L); l.add('c'); t.put(1L, List.of(l.get(0)));                         | [a][a, b]
-            var l = t.get(1L); l.add('c'); t.update(1L, old -> List.of(l.get(0)));                          | [a][a, b]
-            var due = t.get(1L); due.remove('b'); t.update(1L, old -> List.of(old.get(1)));                 | [b][a, b]
-            Collections.reverse(t.get(1L)); t.update(1L, old -> plus(old, 'c'));                            | [a, b, c][a, b]
-            var l = t.get(1L); l.add('fee'); t.update(1L, old -> plus(old, 'c')); t.put(2L, l);             | [a, b, c][a, b]
-            nets.get(1L).merge('a', 900L, Long::sum); nets.update(1L, net -> plus(plus(net, 'a'), 'b'));    | [a, b][a, b]
-            var own = new ArrayList<>(List.of('x')); t.put(1L, own); own.add('y'); t.update(1L, old -> plus(old, 'c')); | [x, c][a, b]
-            """)
-    void orThatNothingIsLost(String statements, String rows) {
-        assertThat(runOnTexts(statements)).isEqualTo(rows);
     }
 
     @ParameterizedTest
@@ -259,82 +216,27 @@ class UnsavedChangesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A constructor that copies hides which copy was used",
-            withExceptions = AssertionError.class)
-    void aRecordThatIsComputedFromAChangedSecondCopyIsSaved() {
-        assertThat(run("t.get(1L); var l = t.get(1L).holds(); l.add(2L); t.put(1L, new Acct(0, l.subList(1, 2)));"))
-                .isEqualTo("[2]");
+    void aChangedSecondCopyMayBeSavedInAnotherRow() {
+        assertThat(runOnTexts("var l = t.get(1L); l.add('fee'); t.update(1L, old -> plus(old, 'c')); t.put(2L, l);"))
+                .isEqualTo("[a, b, c][a, b]");
     }
 
     @Test
-    @ExpectedToFail(value = "What is put may have been computed from that copy", withExceptions = AssertionError.class)
-    void aChangeToTheOnlyCopyFailsTheTurnIfAnotherValueIsPut() {
-        assertThat(run("t.get(1L).holds().add(30L); t.put(1L, new Acct(70, List.of(1L)));"))
-                .startsWith("failed: UnsavedChange");
+    void aQueueMayBeDrainedAndDroppedFromTheCopyThatIsPut() {
+        String members = """
+                Table<Long, Map<Long, Deque<Long>>> t = table(); A() { t.put(1L, Map.of(7L, new ArrayDeque<>(List.of(5L)))); }""";
+        String drain = "case '' -> { t.get(1L); var m = t.get(1L); m.get(7L).poll(); m.remove(7L); t.put(1L, m); }";
+
+        assertThat(new Versions(source(members, drain, "t.get(1L)")).run("")).isEqualTo("{}");
     }
 
-    /** A script is pairs of a verb and one of three variables. The program runs it on a table, and then on a map. {@code -Dseeds=N} runs more. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "Acct { Objects.requireNonNull(holds); }", "Acct { holds = new ArrayList<>(holds); }"})
-    void whateverAMapWouldKeepReachesTheRowOrTheTurnFails(String constructor) {
-        String members = "record Acct(List<Long> holds) {" + constructor + """
-                } Table<Long, Acct> t = table();
-                static Set<Long> reached(String script, Supplier<Acct> get, Consumer<Acct> put, Function<UnaryOperator<Acct>, Acct> update) {
-                  put.accept(new Acct(new ArrayList<>())); Acct[] held = new Acct[3]; Set<Long> reached = new TreeSet<>();
-                  for (int i = 0; i < script.length(); i += 2) {
-                    char verb = script.charAt(i); int at = script.charAt(i + 1) - '0'; long n = i;
-                    if (verb == 'g' || (held[at] == null && verb < 'u')) held[at] = get.get();
-                    switch (verb) {
-                      case 'a' -> held[at].holds().add(n);
-                      case 'p' -> put.accept(held[at]);
-                      case 'q' -> put.accept(new Acct(held[at].holds()));
-                      case 'u' -> held[at] = update.apply(old -> { old.holds().add(n); return old; });
-                      case 'v' -> held[at] = update.apply(old -> new Acct(old.holds()));
-                      default -> {} }
-                    if (verb >= 'p') reached.addAll(held[at].holds()); }
-                  return reached; }
-                Set<Long> lost(String script) {
-                  Set<Long> saved = reached(script, () -> t.get(1L), a -> t.put(1L, a), f -> t.update(1L, f));
-                  Map<Long, Acct> m = new HashMap<>();
-                  reached(script, () -> m.get(1L), a -> m.put(1L, a), f -> m.compute(1L, (k, a) -> f.apply(a))); Set<Long> all = new TreeSet<>(m.get(1L).holds());
-                  all.removeAll(saved); return all; }""";
-        Versions app = new Versions(source(members, "", "lost(what)"));
-        Random random = new Random(1);
-        int ran = 0;
-        for (int i = 0; i < 5000 * Long.getLong("seeds", 1); i++) {
-            String script = script(random, constructor.contains("new"));
-            String lost = app.run(script);
-            if (!lost.startsWith("failed: UnsavedChange")) {
-                assertThat(lost).as("%s", script).isEqualTo("[]");
-                ran++;
-            } else {
-                assertThat(script).contains("a");
-            }
-        }
-        assertThat(ran).isGreaterThan(1000);
-    }
-
-    /** It leaves out the open case above, in which what is put shares nothing with the only current copy and was not made from it. */
-    private static String script(Random random, boolean isCopied) {
-        StringBuilder script = new StringBuilder();
-        boolean[] isHeld = new boolean[3];
-        int put = -1;
-        List<Integer> got = new ArrayList<>();
-        for (int acts = 1 + random.nextInt(6); acts > 0; acts--) {
-            char verb = "gaapquv".charAt(random.nextInt(7));
-            int at = random.nextInt(3);
-            if (verb == 'g' || !isHeld[at]) {
-                got.add(at);
-            }
-            isHeld[at] = true;
-            boolean isOpen = isCopied && verb == 'q' && got.size() < 2 && at != (got.isEmpty() ? put : got.getFirst());
-            script.append(isOpen ? 'p' : verb).append(at);
-            if (verb >= 'p') {
-                got.clear();
-                put = at;
-            }
-        }
-        return script.toString();
+    @CsvSource(delimiter = '|', textBlock = """
+            t.get(1L).holds().add(30L); t.put(1L, new Acct(70, List.of(1L)));
+            Acct before = t.get(1L); t.update(1L, a -> { a.holds().add(30L); return a; }); t.put(1L, before);
+            Acct givenBack = t.update(1L, a -> a); t.get(1L).holds().add(30L); t.put(1L, new Acct(70, givenBack.holds()));
+            """)
+    void aLaterPutWins(String statements) {
+        assertThat(run(statements)).isEqualTo("[1]");
     }
 }

@@ -32,6 +32,7 @@ final class Versions {
     private final Map<LoadedProgram, byte[]> jars = new HashMap<>();
     private final Map<LoadedProgram, OtherVersions> others = new HashMap<>();
     private int steps;
+    private int clusterVersion = dev.vatline.base.Versions.V6;
     private boolean isOfTheFirstRelease;
 
     Versions(String source) {
@@ -100,6 +101,10 @@ final class Versions {
     /** From now on turns run as those of a program that the first release changed last. */
     void leaveToTheFirstRelease() {
         isOfTheFirstRelease = true;
+    }
+
+    void runAt(int version) {
+        clusterVersion = version;
     }
 
     /** Another object of the class, made by the present version. */
@@ -184,7 +189,7 @@ final class Versions {
     private Turn runTurn(Delivery delivery) {
         TurnScope scope = new TurnScope(delivery)
                 .adoptedBy(adopter)
-                .atClusterVersion(dev.vatline.base.Versions.V6)
+                .atClusterVersion(clusterVersion)
                 .beside(others.computeIfAbsent(current, _ -> seenByCurrent()));
         return new TurnRunner(scope, current.codeOf("app")).run(_ -> null);
     }
