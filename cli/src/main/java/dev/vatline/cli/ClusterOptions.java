@@ -98,9 +98,11 @@ public final class ClusterOptions {
     }
 
     private @Nullable String token() {
-        if (tokenFile == null) {
-            return System.getenv("VATLINE_TOKEN");
-        }
+        return tokenFile == null ? System.getenv("VATLINE_TOKEN") : readToken(tokenFile);
+    }
+
+    /** Refuses a file that is open to every user, or holds no token. */
+    public static String readToken(Path tokenFile) {
         String token;
         try {
             token = new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);

@@ -12,7 +12,9 @@ import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.PrivateFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -20,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +53,7 @@ class OperationsIT {
 
     private final Map<String, Address> addresses = new LinkedHashMap<>();
     private final Map<String, Process> processes = new LinkedHashMap<>();
-    private String digestLine;
+    private String idLine = "";
 
     @AfterEach
     void killNodes() throws InterruptedException {
@@ -92,7 +95,6 @@ class OperationsIT {
         assertThatThrownBy(() -> connect("teller.token")).hasMessageContaining("token");
         assertSecretsAreKept();
         startOver();
-        foundWithoutWaiting();
     }
 
     /** To the nodes, this is the same as a start with no volume mounted. */
@@ -104,30 +106,43 @@ class OperationsIT {
         }
     }
 
-    private void foundWithoutWaiting() throws Exception {
-        restartEmpty();
-        String token = Files.readString(folder.resolve("admin.token")).strip();
-        Path note = Folders.state().resolve("founded").resolve(Tokens.digest(token));
-        Files.delete(note);
-        Result last;
-        do {
-            last = attempt("init", "--wait", "0");
-        } while (!Files.exists(note));
-        assertThat(last.output).as("what the command that left the note said").contains("after 0 s");
-    }
-
     private void startOver() throws Exception {
         restartEmpty();
-        assertThat(attempt("init").output).contains("has been founded before", "mount their volumes");
-        assertThat(operate("init", "--again")).contains("Founded the cluster");
+        assertThat(init("admin.token", 2).output).contains("exists, so it founds no cluster");
+        assertThat(init("new.token", 2).output).contains("has been founded before");
+        Files.writeString(
+                folder.resolve("eu-2.toml"),
+                Files.readString(folder.resolve("eu-2.toml")).replace(idLine, ""));
+        assertThat(init("new.token", 60).output).contains("has cluster.id", "mount their volumes");
+
+        idLine = "";
+        restartEmpty();
+        Path draft = folder.resolve("new.token.unfinished");
+        assertThat(init("new.token", 0).output).contains("after 0 s", "Keep " + draft);
+        String secret = Files.readString(draft);
+        assertThat(folder.resolve("new.token")).doesNotExist();
+        assertThat(init("new.token", 90).output).contains("Founded the cluster");
+        assertThat(folder.resolve("new.token")).hasContent(secret);
+        assertThat(draft).doesNotExist();
     }
 
     private void found() throws Exception {
         Ports.free(5).forEach(address -> addresses.put("eu-" + (addresses.size() + 1), address));
         run("authority", "create", file("secrets"), "eu-1", "eu-2", "eu-3", "eu-4", "eu-5");
-        digestLine = run("token", "first", file("admin.token")).output;
-        // The nodes start only once the command has said that it waits for them.
-        FutureTask<String> status = new FutureTask<>(() -> operate("status", "--wait", "90"));
+        // The command waits with the token of `init`'s draft, before any node starts.
+        PrivateFiles.create(folder.resolve("admin.token.unfinished"), Tokens.generate(new SecureRandom()) + "\n");
+        String[] waiting = {
+            "status",
+            "--wait",
+            "90",
+            "--connect",
+            addresses.get("eu-1").toString(),
+            "--authority",
+            file("secrets/authority.pem"),
+            "--token-file",
+            file("admin.token.unfinished")
+        };
+        FutureTask<String> status = new FutureTask<>(() -> run(waiting).output);
         Thread.startVirtualThread(status);
         while (!status.isDone()
                 && !OUTPUT.toString(StandardCharsets.UTF_8).contains("Waiting: the cluster did not answer")) {
@@ -140,10 +155,19 @@ class OperationsIT {
             Thread.sleep(20);
         }
         assertThat(status).as("nothing serves unasked").isNotDone();
-        assertThat(init()).contains("Founded the cluster");
+        String founded = init();
+        assertThat(founded).contains("Founded the cluster");
+        idLine = founded.substring(founded.indexOf("id = "));
         assertThat(status.get()).contains("is healthy: nodes 3, kernels 3");
         assertThat(folder.resolve("eu-3.log")).content().contains("run `vatline init`");
-        assertThat(operate("init")).contains("already founded");
+        assertThat(init("admin.token", 60))
+                .isEqualTo(new Result(
+                        0,
+                        "The cluster is already founded. Nothing was changed.\n"
+                                + "Add this under [cluster] on every node, so that it is never founded anew:\n"
+                                + idLine));
+        assertThat(init("late.token", 60)).isEqualTo(new Result(1, "vatline: " + Founding.ALREADY + "\n"));
+        assertThat(folder).isDirectoryNotContaining("glob:**/late.token*");
         Files.writeString(
                 folder.resolve("wrong.toml"),
                 Files.readString(folder.resolve("eu-1.toml")).replace("secrets/eu-1", "secrets/eu-2"));
@@ -152,17 +176,14 @@ class OperationsIT {
         assertThat(attempt("nodes", "drain", "eu-1").output).contains("add a node there first");
     }
 
+    private Result init(String tokenFile, int seconds) {
+        return run("init", file("eu-2.toml"), file(tokenFile), "--wait", String.valueOf(seconds));
+    }
+
     /** In a process of its own, since another command is waiting in this one. */
     private String init() throws Exception {
         Process init = new ProcessBuilder(
-                        System.getProperty("vatline.launcher"),
-                        "init",
-                        "--connect",
-                        addresses.get("eu-2").toString(),
-                        "--authority",
-                        file("secrets/authority.pem"),
-                        "--token-file",
-                        file("admin.token"))
+                        System.getProperty("vatline.launcher"), "init", file("eu-2.toml"), file("admin.token"))
                 .redirectErrorStream(true)
                 .start();
         String output = new String(init.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
@@ -272,7 +293,7 @@ class OperationsIT {
                 name = "tidewater"
                 nodes = [%3$s]
                 %4$s
-                """.formatted(name, addresses.get(name), nodes, digestLine, region));
+                """.formatted(name, addresses.get(name), nodes, idLine, region));
         ProcessBuilder builder = new ProcessBuilder(
                         System.getProperty("vatline.launcher"), "node", file(name + ".toml"))
                 .redirectErrorStream(true)

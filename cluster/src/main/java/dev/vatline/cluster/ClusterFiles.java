@@ -7,6 +7,7 @@ import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.tls.Authority;
+import dev.vatline.platform.tls.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,6 +72,11 @@ record ClusterFiles(Path folder) {
 
     Path config(String name) {
         return node(name).resolve("node.toml");
+    }
+
+    Tls keyOf(String name) {
+        return Tls.forNode(
+                authority(), node(name).resolve(name + ".pem"), node(name).resolve(name + ".key"));
     }
 
     /** The shape is written last, so a folder that has it is complete. */
@@ -227,7 +233,6 @@ record ClusterFiles(Path folder) {
                 replicas = %s
                 placement = "%s"
                 kernels_per_node = %s
-                admin_token_sha256 = "%s"
                 %snodes = [
                 %s
                 ]
@@ -235,7 +240,6 @@ record ClusterFiles(Path folder) {
                         plan.replicas(),
                         plan.isSpread() ? "spread" : "region",
                         plan.kernelsPerNode(),
-                        Tokens.digest(token()),
                         Files.exists(origin()) ? read("origin") + "\n" : "",
                         members);
     }

@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Asks any cluster, local or not, how it is. */
 public final class Inspector implements AutoCloseable {
@@ -32,9 +34,11 @@ public final class Inspector implements AutoCloseable {
     private static final long POLL_MILLIS = 50;
 
     private final NettyLoop loop = NettyLoop.start("inspector");
+    private final ClientOptions options;
     private final AdminClient admin;
 
     public Inspector(ClientOptions options) {
+        this.options = options;
         Tls tls = Tls.forClient(Objects.requireNonNull(options.authority()));
         admin = new AdminClient(loop, new NettyNetwork(tls), options.addresses(), options.token());
     }
@@ -55,7 +59,7 @@ public final class Inspector implements AutoCloseable {
 
     /** Asks one node once, and so does not wait out an election. Empty if that node does not answer. */
     public Optional<Health> look() {
-        return ask(new AdminRequest.Status(), Duration.ZERO) instanceof AdminReply.Reports reports
+        return ask(admin, new AdminRequest.Status(), Duration.ZERO) instanceof AdminReply.Reports reports
                 ? Optional.of(new Health(reports))
                 : Optional.empty();
     }
@@ -82,45 +86,66 @@ public final class Inspector implements AutoCloseable {
     }
 
     /**
-     * Founds the cluster at its nodes' newest version, and waits until it serves. Returns false if it was running already. Throws if it has run before
-     * and its map has no leader now, or if the time is up.
+     * Founds the cluster with this inspector's token as its first, waits until it serves, and returns its id. A new cluster gets its nodes' newest
+     * version. Throws if the nodes refuse, or the time is up. It is safe to repeat.
      *
+     * @param key a founder's
      * @param waiting hears again and again what it waits for, and can end the wait by throwing
      */
-    public boolean found(Duration limit, Consumer<String> waiting) {
-        return found(limit, waiting, () -> {});
+    public long found(Tls key, Duration limit, Consumer<String> waiting) {
+        var patience = new Patience(limit, waiting);
+        var founder = new AdminClient(loop, new NettyNetwork(key), options.addresses(), "");
+        var request = new AdminRequest.Found(Optional.of(Tokens.digest(options.token())));
+        patience.await(AdminReply.Done.class, () -> ask(founder, request, ASK_PATIENCE));
+        Charter charter = awaitCharter(patience);
+        while (true) {
+            AdminReply.Reports reports = patience.await(AdminReply.Reports.class, () -> ask(new AdminRequest.Status()));
+            Health health = new Health(reports);
+            Optional<String> remaining;
+            if (!health.isServing()) {
+                remaining = Optional.of(health.problems().getFirst());
+            } else {
+                remaining = charter.restoredKernels() > 0 ? Optional.empty() : raiseToNewest(reports);
+            }
+            if (remaining.isEmpty()) {
+                return charter.fingerprint();
+            }
+            patience.pause(remaining.get());
+        }
     }
 
-    /** As {@link #found(Duration, Consumer)}. It runs {@code begun} once the nodes agree, since they then go on even if it throws. */
-    public boolean found(Duration limit, Consumer<String> waiting, Runnable begun) {
-        long startNanos = System.nanoTime();
-        boolean isNew = false;
-        while (true) {
-            // A keeper that restarts before the first election forgets that it was asked.
-            AdminReply verdict = ask(new AdminRequest.Found());
-            if (!isNew && verdict instanceof AdminReply.Done) {
-                isNew = true;
-                begun.run();
+    /** Waits for the map's leader to give its charter. Throws if the token is refused, or the time is up. */
+    public Charter awaitCharter(Duration limit, Consumer<String> waiting) {
+        return awaitCharter(new Patience(limit, waiting));
+    }
+
+    private Charter awaitCharter(Patience patience) {
+        return patience.await(AdminReply.Chartered.class, () -> ask(new AdminRequest.ReadCharter()))
+                .charter();
+    }
+
+    private record Patience(long startNanos, Duration limit, Consumer<String> waiting) {
+        Patience(Duration limit, Consumer<String> waiting) {
+            this(System.nanoTime(), limit, waiting);
+        }
+
+        <T extends AdminReply> T await(Class<T> wanted, Supplier<AdminReply> ask) {
+            AdminReply reply = ask.get();
+            for (; reply instanceof AdminReply.Unavailable; reply = ask.get()) {
+                pause(reply.reason());
             }
-            AdminReply state = verdict instanceof AdminReply.Unavailable ? verdict : ask(new AdminRequest.Status());
-            Health health = state instanceof AdminReply.Reports reports ? new Health(reports) : null;
-            String trouble;
-            if (health != null && health.lead(Charter.KEEPERS) != null && (!isNew || health.isServing())) {
-                Optional<String> remaining = isNew ? raiseToNewest((AdminReply.Reports) state) : Optional.empty();
-                if (remaining.isEmpty()) {
-                    return isNew;
-                }
-                trouble = remaining.get();
-            } else if (!isNew && verdict instanceof AdminReply.Refused(String reason)) {
-                throw new IllegalStateException(Labels.printable(reason));
-            } else {
-                trouble = health == null ? state.reason() : health.problems().getFirst();
+            if (!wanted.isInstance(reply)) {
+                throw new IllegalStateException(Labels.printable(reply.reason()));
             }
-            trouble = Labels.printable(trouble);
+            return wanted.cast(reply);
+        }
+
+        void pause(String trouble) {
             if (System.nanoTime() - startNanos >= limit.toNanos()) {
-                throw new IllegalStateException("after %d s: %s".formatted(limit.toSeconds(), trouble));
+                throw new IllegalStateException(
+                        "after %d s: %s".formatted(limit.toSeconds(), Labels.printable(trouble)));
             }
-            waiting.accept(trouble);
+            waiting.accept(Labels.printable(trouble));
             Tools.sleep(POLL_MILLIS);
         }
     }
@@ -169,10 +194,10 @@ public final class Inspector implements AutoCloseable {
     }
 
     private AdminReply ask(AdminRequest request) {
-        return ask(request, ASK_PATIENCE);
+        return ask(admin, request, ASK_PATIENCE);
     }
 
-    private AdminReply ask(AdminRequest request, Duration patience) {
+    private static AdminReply ask(AdminClient admin, AdminRequest request, Duration patience) {
         // The reply never comes if the loop is closed meanwhile.
         return admin.ask(request, patience)
                 .completeOnTimeout(new AdminReply.Unavailable("no node answers"), 1, TimeUnit.MINUTES)

@@ -2,7 +2,6 @@ package dev.vatline.cluster;
 
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
-import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Origin;
@@ -16,6 +15,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -111,10 +111,8 @@ public final class LocalCluster implements AutoCloseable {
                 Files.delete(node.configFile());
             }
         }
-        Files.delete(files.unfounded());
         Files.writeString(
-                files.origin(),
-                origin.withNewToken(Tokens.digest(files.token())).setting() + "\n");
+                files.origin(), origin.inNewAttempt(new SecureRandom()).setting() + "\n");
         try (LocalCluster cluster = prepare(plan, folder)) {
             return cluster.nodes.stream().map(node -> files.config(node.name())).toList();
         }
@@ -237,7 +235,8 @@ public final class LocalCluster implements AutoCloseable {
         start(nodes.stream().filter(node -> !node.isRunning()).toList(), progress);
         Duration limit = START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size()));
         if (Files.exists(files.unfounded())) {
-            inspector().found(limit, _ -> nodes.forEach(LocalNode::requireRunning));
+            inspector()
+                    .found(files.keyOf(nodes.getFirst().name()), limit, _ -> nodes.forEach(LocalNode::requireRunning));
             Io.run(files.folder(), "write in", () -> Files.delete(files.unfounded()));
         }
         awaitHealthy(limit);

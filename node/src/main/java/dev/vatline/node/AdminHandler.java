@@ -18,6 +18,8 @@ import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.backup.CutKeeper;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterId;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.Denials;
@@ -32,9 +34,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
 record AdminHandler(
@@ -44,16 +44,13 @@ record AdminHandler(
         OverrideEntries overrides,
         Denials denials,
         VatLog vatLog,
-        Consumer<Consumer<NodeReport>> reports,
-        Supplier<@Nullable FirstTokenNote> firstToken) {
+        Consumer<Consumer<NodeReport>> reports) {
     private static final int SAMPLED_REQUESTS = 10;
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
     void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {
         if (request instanceof AdminRequest.Copy || request instanceof AdminRequest.ResumeCopy) {
             answer(request, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
-        } else if (request instanceof AdminRequest.Found) {
-            unlessFirstTokenIsRevoked(reply, () -> router.handle(request, who, reply));
         } else {
             router.handle(request, who, reply);
         }
@@ -99,7 +96,8 @@ record AdminHandler(
             }
             case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
-            case AdminRequest.PermitFounding _ -> unlessFirstTokenIsRevoked(reply, () -> permitFounding(reply));
+            case AdminRequest.MayFound _ -> reply.accept(mayFound());
+            case AdminRequest.PermitFounding _ -> permitFounding(reply);
             case AdminRequest.Found _, AdminRequest.Amend _, AdminRequest.Change _ -> reply.accept(NOT_HERE);
         }
     }
@@ -190,15 +188,16 @@ record AdminHandler(
         });
     }
 
-    /** A node that has its map leaves the answer to the usual checks, which say that the cluster is founded. */
-    private void unlessFirstTokenIsRevoked(Consumer<AdminReply> reply, Runnable founding) {
-        FirstTokenNote note = firstToken.get();
-        if (note != null && note.isRevoked() && self.charter().version() == 1) {
-            reply.accept(new AdminReply.Refused(note.objection() + " on " + self.name()
-                    + ". Put the nodes' data folders back, or start over with a new token from `vatline token first`"));
-        } else {
-            founding.run();
+    private AdminReply mayFound() {
+        if (!ClusterId.isWhole(self.fingerprint())) {
+            return new AdminReply.Done();
         }
+        return new AdminReply.Refused(
+                self.charter().tokens().isEmpty()
+                        ? "the configuration of " + self.name()
+                                + " has cluster.id or admin_token_sha256, so its cluster has run before."
+                                + " Put the nodes' data folders back or mount their volumes. To start over with no data, delete those lines and the folders"
+                        : Founding.ALREADY);
     }
 
     private void permitFounding(Consumer<AdminReply> reply) {

@@ -97,8 +97,6 @@ public final class Node implements Acceptor {
     /** Set by the {@link CycleCollector}. */
     volatile Optional<String> skippedSearch = Optional.empty();
 
-    private volatile @Nullable FirstTokenNote firstToken;
-
     private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
@@ -132,7 +130,7 @@ public final class Node implements Acceptor {
         map = new MapSync(
                 firstLoop, self, machine.storage(), pasts, folder, peers, tuning, machine.seed(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
-        adminRouter = new AdminRouter(firstLoop, self, peers.channels(), this::hasPast, seeds.nextLong());
+        adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
         auditCopier = new AuditCopier(
                 firstLoop,
@@ -142,8 +140,7 @@ public final class Node implements Acceptor {
                 this::keeperCopies);
         var denials = new Denials(
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
-        adminHandler = new AdminHandler(
-                self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report, () -> firstToken);
+        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, hasPast(), this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -151,7 +148,7 @@ public final class Node implements Acceptor {
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,
-                new AuditedRequests(firstLoop, self, overrides, adminHandler::takeFromClient)::take);
+                new AuditedRequests(firstLoop, overrides, adminHandler::takeFromClient)::take);
     }
 
     /**
@@ -239,19 +236,6 @@ public final class Node implements Acceptor {
     /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
     public @Nullable Token token(String secret) {
         return self.token(Tokens.digest(secret));
-    }
-
-    /** Has it keep that note, and found no cluster against it. */
-    void keep(FirstTokenNote note) {
-        firstToken = note;
-        firstLoop.execute(this::noteFirstToken);
-    }
-
-    private void noteFirstToken() {
-        FirstTokenNote note = firstToken;
-        if (note != null) {
-            note.see(self.charter(), firstLoop);
-        }
     }
 
     /** While it has posts under way, a drain does not remove it. */
@@ -447,7 +431,6 @@ public final class Node implements Acceptor {
     private final class FromMap implements MapSync.Listener {
         @Override
         public void charterChanged() {
-            noteFirstToken();
             shards.tell(NodeLoop::charterChanged);
         }
 

@@ -4,6 +4,7 @@ import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterId;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.fatal.LastResort;
 import dev.vatline.node.load.Cpu;
@@ -29,7 +30,6 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -57,11 +57,7 @@ public final class NodeProcess implements AutoCloseable {
     private boolean isClosed;
 
     private NodeProcess(
-            NodeConfig config,
-            NodeCertificates certificates,
-            DataFolder folder,
-            @Nullable LastResort resort,
-            Optional<FirstTokenNote> note) {
+            NodeConfig config, NodeCertificates certificates, DataFolder folder, @Nullable LastResort resort) {
         this.folder = folder;
         this.certificates = certificates;
         Network network = new NettyNetwork(certificates.tls, injection(config), handshakes);
@@ -86,8 +82,8 @@ public final class NodeProcess implements AutoCloseable {
         Tuning tuning = config.tuning().forHeap(Runtime.getRuntime().maxMemory());
         Culprits culprits = resort == null ? new Culprits() : resort.watch(config.data());
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
-        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, config, culprits), bugs);
-        note.ifPresent(node::keep);
+        node = Node.start(
+                config.name(), config.firstCharter(), tuning, machine, map -> opener(map, config, culprits), bugs);
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         posts.serve(
                 node,
@@ -118,18 +114,18 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
     public static NodeProcess start(NodeConfig config) {
-        return start(config, null, Optional.empty());
+        return start(config, null);
     }
 
     /** @param resort for a node that has its process to itself */
-    static NodeProcess start(NodeConfig config, @Nullable LastResort resort, Optional<FirstTokenNote> note) {
+    static NodeProcess start(NodeConfig config, @Nullable LastResort resort) {
         HostSettings.requireStandard();
         JdkFiles.read();
         var certificates = new NodeCertificates(config);
         Charter founding = config.founding();
         DataFolder folder = openData(config);
         try {
-            NodeProcess process = new NodeProcess(config, certificates, folder, resort, note);
+            NodeProcess process = new NodeProcess(config, certificates, folder, resort);
             LOG.info(
                     "Node {} of cluster {} is listening on {}, with its data in {}",
                     config.name(),
@@ -140,9 +136,11 @@ public final class NodeProcess implements AutoCloseable {
                     && config.origin() == null
                     && founding.map().named(config.name()) != null) {
                 LOG.warn(
-                        "{} has no data. If the cluster is new, run `vatline init` once all its founders have started."
-                                + " If not, is the volume mounted? This node refills from the others if it can",
-                        config.data());
+                        "{} has no data. {}is the volume mounted? This node refills from the others if it can",
+                        config.data(),
+                        ClusterId.isWhole(config.firstCharter().fingerprint())
+                                ? "The cluster has run before, so "
+                                : "If the cluster is new, run `vatline init` once all its founders have started. If not, ");
             }
             return process;
         } catch (RuntimeException e) {
@@ -155,7 +153,7 @@ public final class NodeProcess implements AutoCloseable {
     public static List<String> checkData(NodeConfig config) {
         DataFolder.requireFit(config.data(), config.founding().identity(), config.name());
         Restore.requireFinished(config.data());
-        return FolderCheck.require(config.data(), config.founding());
+        return FolderCheck.require(config.data(), config.firstCharter());
     }
 
     /** Locks a node's data folder, which must be new or its own. */

@@ -6,10 +6,13 @@ import dev.vatline.kernel.Census;
 import dev.vatline.node.Node;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Address;
@@ -19,10 +22,14 @@ import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -59,16 +66,15 @@ final class Fleet {
         token = plan.backup == null
                 ? World.TOKEN
                 : "restored from " + plan.backup.manifest().id() + " with seed " + plan.seed;
-        String digest = Tokens.digest(token);
-        Charter charter = Founding.charter(
-                "simulated",
-                layout,
-                digest,
-                founders,
-                plan.backup == null ? null : plan.backup.manifest().origin().withNewToken(digest));
+        Origin origin = plan.backup == null
+                ? null
+                : plan.backup.manifest().origin().inNewAttempt(new SplittableRandom(plan.seed));
+        Charter charter = plan.needsInit()
+                ? Founding.withoutToken("simulated", layout, null, founders, origin)
+                : Founding.charter("simulated", layout, Tokens.digest(token), founders);
         starter = new NodeStarter(plan, charter.withClusterVersion(plan.clusterVersion), engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
-        if (plan.backup == null) {
+        if (!plan.needsInit()) {
             charter.keepers().replicas().forEach(keeper -> nodes.get(keeper).permitFounding());
         }
     }
@@ -106,6 +112,19 @@ final class Fleet {
     AdminClient addOperator(String region) {
         Host host = network.addHost("operator-" + operators++, region, new Peer.Client());
         return new AdminClient(calendar.newProcess().newLoop(), host, addressesIn(region), token);
+    }
+
+    /** Asks what {@code vatline init} does, with the first node's key. */
+    CompletableFuture<AdminReply> init(String secret, Duration patience) {
+        SimulatedNode founder = nodes.getFirst();
+        String region = founder.host().region();
+        Host host = network.addHost("operator-" + operators++, region, new Peer.Node(founder.name()));
+        return new AdminClient(calendar.newProcess().newLoop(), host, addressesIn(region), "")
+                .ask(new AdminRequest.Found(Optional.of(Tokens.digest(secret))), patience);
+    }
+
+    String token() {
+        return token;
     }
 
     SimulatedNetwork network() {

@@ -20,7 +20,9 @@ import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.network.Host;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 
@@ -30,6 +32,8 @@ final class NodeStarter {
     private final Charter founding;
     private final Engine engine;
     private final Calendar calendar;
+
+    private final Map<String, Long> clusterIds = new HashMap<>();
 
     /** Of every process that has run. */
     private final List<VatLog> logs = new ArrayList<>();
@@ -46,6 +50,10 @@ final class NodeStarter {
                 .flatMap(log -> log.lines().stream())
                 .sorted(Comparator.comparingLong(LogLine::timeMillis))
                 .toList();
+    }
+
+    void configureClusterId(Host host, long id) {
+        clusterIds.put(host.name(), id);
     }
 
     SimulatedDisk newDisk() {
@@ -86,7 +94,7 @@ final class NodeStarter {
                 host.processor());
         Node node = Node.start(
                 host.nodeName(),
-                founding,
+                founding.withFingerprint(clusterIds.getOrDefault(host.name(), founding.fingerprint())),
                 plan.tuning,
                 machine,
                 topology -> opener(host, topology, loops.getFirst(), machine.seed()),

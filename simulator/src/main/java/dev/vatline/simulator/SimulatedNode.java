@@ -242,6 +242,16 @@ public final class SimulatedNode {
         return name();
     }
 
+    /** Puts {@code cluster.id} into its configuration, which it reads at its next start. */
+    public void configureClusterId(long id) {
+        starter.configureClusterId(host, id);
+    }
+
+    /** Fills its empty disk again from the backup that its world was restored from. */
+    public void restoreBackup() {
+        starter.restore(host, disk);
+    }
+
     void permitFounding() {
         Objects.requireNonNull(node, "the node is down").permitFounding();
     }

@@ -10,6 +10,7 @@ import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.network.Host;
@@ -89,6 +90,15 @@ public final class World {
     /** The same with other options, such as a lasting session. */
     public SimulatedClient clientProcess(String name, String region, UnaryOperator<ClientOptions> options) {
         return fleet.addClient(name, region, options, this::runUntil);
+    }
+
+    /** Does what {@code vatline init} does with a node's key and a new token, for up to ten seconds. */
+    public CompletableFuture<AdminReply> init(String secret) {
+        return fleet.init(secret, AdminClient.ELECTION_PATIENCE);
+    }
+
+    void initFirst() {
+        await(fleet.init(fleet.token(), PATIENCE)).expect(AdminReply.Done.class);
     }
 
     /** A new operator in a region. */

@@ -2,31 +2,49 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.ClientOptions;
-import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.Inspector;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.ClusterId;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.tls.Tls;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code vatline init}. */
 @Command(
         name = "init",
         description = {
-            "Found a new, empty cluster on nodes that have started.",
+            "Found a new or restored cluster on nodes that have started, and make its first token.",
             "",
-            "Every founder must answer, and have no data. It changes nothing in a cluster that is running, and refuses"
-                    + " one whose nodes have data from an earlier run. Nodes whose volumes are all unmounted look new, so it"
-                    + " also refuses a cluster that it has founded or seen before from this machine. Never have it run at each start."
+            "Every founder of a new cluster must answer, and have no data. If the command is interrupted, repeat it. With a"
+                    + " token file that exists, it founds nothing, and only checks that token. Nodes whose volumes are all"
+                    + " unmounted look new, so put the id that it prints into their configurations."
         })
 public final class InitCommand implements Callable<Integer> {
-    private static final String ALREADY = "The cluster is already founded. Nothing was changed.";
+    @Parameters(
+            index = "0",
+            paramLabel = "CONFIGURATION",
+            description = "Any founder's. Its key is the right to found the cluster.")
+    private Path configuration = Path.of("");
+
+    @Parameters(
+            index = "1",
+            paramLabel = "FILE",
+            description = "A new file for the first token's secret, which only you can read.")
+    private Path tokenFile = Path.of("");
 
     @Option(
             names = "--wait",
@@ -34,48 +52,87 @@ public final class InitCommand implements Callable<Integer> {
             description = "How long to wait for the founders to start, and the cluster to serve.")
     private long waitSeconds = 120;
 
-    // Lets a cluster start over. Off, since its calls are lost if the real volumes return. Turn it on once its data has
-    // been
-    // deleted on purpose. See journal/founding.md.
     @Option(
-            names = "--again",
-            description = "Found it though it has run before, after its data was deleted on purpose.")
-    private boolean isAgain;
-
-    @Mixin
-    private ClusterOptions cluster = new ClusterOptions();
+            names = "--connect",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Where this machine reaches founders, if not at the configuration's addresses.")
+    private List<String> addresses = new ArrayList<>();
 
     private final Set<String> said = new HashSet<>();
 
     @Override
-    public Integer call() {
-        ClientOptions options = cluster.operatorOptions();
-        FoundingRecord record = FoundingRecord.of(Folders.state(), options.token());
-        try (var inspector = new Inspector(options)) {
-            Duration limit = Duration.ofSeconds(waitSeconds);
-            if (record.exists() && !isAgain) {
-                requireRunning(inspector, limit, record);
-                System.out.println(ALREADY);
-                return 0;
-            }
-            boolean isNew = inspector.found(limit, this::say, record::save);
-            record.save();
-            System.out.println(isNew ? "Founded the cluster. It is serving." : ALREADY);
+    public Integer call() throws IOException {
+        NodeConfig node = ConfigFile.read(configuration);
+        var file = new FirstTokenFile(tokenFile);
+        if (file.isFinished()) {
+            long id = confirm(node);
+            System.out.println("The cluster is already founded. Nothing was changed.");
+            printId(node, id);
+            return 0;
         }
+        if (node.id().isPresent()) {
+            throw new IllegalStateException(
+                    configuration + " has cluster.id or admin_token_sha256, so its cluster has been founded"
+                            + " before. To start over with no data, delete those lines and every node's data folder");
+        }
+        if (node.founding().map().named(node.name()) == null) {
+            throw new IllegalArgumentException(
+                    node.name() + " is not among cluster.nodes: give a founder's configuration");
+        }
+        long id = found(node, file);
+        System.out.println(
+                "Founded the cluster. It is serving, and its first token is in " + tokenFile + ", and nowhere else.");
+        printId(node, id);
         return 0;
     }
 
-    private static void requireRunning(Inspector inspector, Duration limit, FoundingRecord record) {
-        List<String> troubles = inspector.await(limit, health -> {
-            if (health.isUnfounded()) {
-                throw record.refusal();
+    private long found(NodeConfig node, FirstTokenFile file) throws IOException {
+        Tls key = node.readTls();
+        boolean isFirstTry = !Files.exists(file.draft());
+        String secret = file.begin();
+        long id;
+        try (Inspector inspector = inspector(node, secret)) {
+            id = inspector.found(key, Duration.ofSeconds(waitSeconds), this::say);
+        } catch (IllegalStateException failure) {
+            // An older draft may have the only token of some other cluster.
+            if (isFirstTry && Founding.ALREADY.equals(failure.getMessage())) {
+                Files.deleteIfExists(file.draft());
+                throw failure;
             }
-            return health.lead(Charter.KEEPERS) == null ? health.problems() : List.of();
-        });
-        if (!troubles.isEmpty()) {
             throw new IllegalStateException(
-                    "the cluster has run before, so nothing was changed (if its founding was cut short, add --again): "
-                            + Labels.printable(troubles.getFirst()));
+                    failure.getMessage() + ". Keep " + file.draft() + " to repeat this command", failure);
+        }
+        file.finish(secret);
+        return id;
+    }
+
+    private long confirm(NodeConfig node) {
+        try (Inspector inspector = inspector(node, ClusterOptions.readToken(tokenFile))) {
+            return inspector
+                    .awaitCharter(Duration.ofSeconds(waitSeconds), this::say)
+                    .fingerprint();
+        } catch (IllegalStateException failure) {
+            throw new IllegalStateException(
+                    tokenFile + " exists, so it founds no cluster, and its token does not work: "
+                            + failure.getMessage(),
+                    failure);
+        }
+    }
+
+    private Inspector inspector(NodeConfig node, String secret) {
+        List<Address> founders = addresses.isEmpty()
+                ? node.founding().map().nodes().stream()
+                        .map(ClusterMap.Member::address)
+                        .toList()
+                : addresses.stream().map(Address::parse).toList();
+        return new Inspector(ClientOptions.of(founders, node.tls().authority(), secret));
+    }
+
+    private static void printId(NodeConfig node, long id) {
+        if (node.id().isEmpty()) {
+            System.out.println("Add this under [cluster] on every node, so that it is never founded anew:");
+            System.out.println(ClusterId.setting(id));
         }
     }
 

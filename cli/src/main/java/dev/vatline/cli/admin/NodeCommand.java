@@ -1,7 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.cluster.Folders;
-import dev.vatline.node.FirstTokenNote;
 import dev.vatline.node.NodeMain;
 import dev.vatline.node.NodeProcess;
 import dev.vatline.node.charter.Layout;
@@ -12,7 +10,6 @@ import dev.vatline.platform.tls.WebTls;
 import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,7 +35,7 @@ public final class NodeCommand implements Callable<Integer> {
             describe(config);
             NodeProcess.checkData(config).forEach(System.out::println);
         } else {
-            NodeMain.run(config, Optional.of(new FirstTokenNote(Folders.state(), config.founding())));
+            NodeMain.run(config);
         }
         return 0;
     }

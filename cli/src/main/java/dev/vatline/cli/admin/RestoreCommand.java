@@ -2,9 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.Json;
 import dev.vatline.cli.cluster.LocalRestore;
-import dev.vatline.cluster.Folders;
 import dev.vatline.log.DataFolder;
-import dev.vatline.node.FirstTokenNote;
 import dev.vatline.node.NodeProcess;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.backup.RestoreRules;
@@ -33,15 +31,14 @@ import picocli.CommandLine.Parameters;
             "Found a new cluster from a backup.",
             "",
             "Run it on each new node's machine, with that node's configuration, before the node first starts. Every"
-                    + " configuration needs the lines that one run of --check --new-token prints. With no configuration, it sets up the local"
+                    + " configuration needs the line that one run of --check prints. Then start the nodes, and get the first token from `vatline init`. With no configuration, it sets up the local"
                     + " cluster, which `vatline cluster up` then starts."
         })
 public final class RestoreCommand implements Callable<Integer> {
     private record Result(
             BackupSummary backup,
             List<String> nodes,
-            @Nullable String restored,
-            @Nullable String adminTokenSha256) {}
+            @Nullable String restored) {}
 
     @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup.")
     private Path folder = Path.of("");
@@ -54,12 +51,6 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Option(names = "--check", description = "Only read the whole backup through, and say what it holds.")
     private boolean isCheck;
-
-    @Option(
-            names = "--new-token",
-            paramLabel = "FILE",
-            description = "With --check: make the new cluster's first token, and write its secret to this new file.")
-    private @Nullable Path tokenFile;
 
     // Lets a spread cluster be restored without spreading it, as when a region is gone. Off, since the new cluster then
     // loses kernels with a region. Turn it on if that is accepted. Its gain was not measured. See
@@ -76,14 +67,11 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (tokenFile != null && (!isCheck || !files.isEmpty())) {
-            throw new IllegalArgumentException("--new-token goes with --check, and with no configuration");
-        }
         Restore restore = Restore.open(folder);
         List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
         RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion);
         nodes.forEach(node -> rules.check(node.name(), node.founding(), node.origin()));
-        nodes.forEach(RestoreCommand::requireUnrevokedToken);
+        nodes.forEach(RestoreCommand::requireUnfounded);
         List<Integer> kernels = nodes.stream()
                 .flatMap(node -> restore.kernelsOf(node.founding(), node.name()).stream())
                 .distinct()
@@ -103,23 +91,20 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (!isCheck) {
             nodes.forEach(node -> restored.add(fill(restore, node)));
         }
-        String digest = tokenFile == null ? null : TokenCommand.writeSecret(tokenFile);
-        Origin origin = digest == null ? null : restore.manifest().origin().withNewToken(digest);
+        Origin origin =
+                isCheck && nodes.isEmpty() ? restore.manifest().origin().inNewAttempt(new SecureRandom()) : null;
         BackupSummary summary = BackupSummary.of(restore.manifest());
         if (json) {
-            System.out.println(Json.line(new Result(summary, restored, origin == null ? null : origin.text(), digest)));
+            System.out.println(Json.line(new Result(summary, restored, origin == null ? null : origin.text())));
         } else if (isCheck) {
             System.out.println("The backup is intact. It is of " + summary.describe() + ".");
-            if (origin == null || digest == null) {
-                System.out.println(
-                        nodes.isEmpty()
-                                ? "To found a cluster from it, first add --new-token FILE."
-                                : "These configurations can restore it.");
+            if (origin == null) {
+                System.out.println("These configurations can restore it.");
             } else {
                 System.out.println(
-                        "To found a cluster from it, put these under [cluster] on every node, in place of any old ones:");
+                        "To found a cluster from it, put this under [cluster] on every node, in place of any old"
+                                + " restored, id and admin_token_sha256:");
                 System.out.println(origin.setting());
-                System.out.println(TokenCommand.setting(digest));
             }
         } else {
             report(summary, restored);
@@ -129,7 +114,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void report(BackupSummary summary, List<String> restored) {
         System.out.println("Restored " + summary.describe() + ", on " + String.join(", ", restored) + ".");
-        System.out.println("Its only token is the admin of its configuration. The old cluster had: "
+        System.out.println("It has none of the old cluster's tokens, which were: "
                 + summary.tokens().stream()
                         .map(token -> token.name() + " (holder " + token.holder() + ")")
                         .collect(Collectors.joining(", "))
@@ -137,7 +122,7 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.println(
                 files.isEmpty()
                         ? "Its services post nothing until you add --release-posts. Start it with: vatline cluster up"
-                        : "Start the nodes once all are restored. Any later restore needs new lines from --new-token: on another machine, these would bring this token back, even if it had been revoked.");
+                        : "Start the nodes once all are restored, and get the first token from `vatline init`.");
     }
 
     private String fill(Restore restore, NodeConfig node) {
@@ -153,10 +138,11 @@ public final class RestoreCommand implements Callable<Integer> {
         return node.name();
     }
 
-    private static void requireUnrevokedToken(NodeConfig node) {
-        var note = new FirstTokenNote(Folders.state(), node.founding());
-        if (note.isRevoked()) {
-            throw new IllegalStateException(note.objection() + ". " + RestoreRules.FIRST_STEP);
+    private static void requireUnfounded(NodeConfig node) {
+        if (node.id().isPresent()) {
+            throw new IllegalStateException("the configuration of " + node.name()
+                    + " has cluster.id or admin_token_sha256, so it is of a cluster that has run before. "
+                    + RestoreRules.FIRST_STEP + ", in place of those");
         }
     }
 

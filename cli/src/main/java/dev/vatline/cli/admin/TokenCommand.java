@@ -91,13 +91,6 @@ public final class TokenCommand {
 
     record Listing(List<Row> tokens) {}
 
-    @Command(
-            name = "first",
-            description = "Make the token of a cluster that is not yet founded, for its configuration.")
-    void first(@Parameters(paramLabel = "FILE", description = FILE) Path file) throws IOException {
-        System.out.println(setting(writeSecret(file)));
-    }
-
     @Command(name = "create", description = "Create a token.")
     void create(
             @Parameters(paramLabel = "NAME", description = "What it is listed and revoked by.") String name,
@@ -318,13 +311,8 @@ public final class TokenCommand {
                 .join();
     }
 
-    /** The line for a configuration file. */
-    static String setting(String digest) {
-        return "admin_token_sha256 = \"" + digest + "\"";
-    }
-
     /** Returns the secret's digest. */
-    static String writeSecret(Path file) throws IOException {
+    private static String writeSecret(Path file) throws IOException {
         String secret = Tokens.generate(new SecureRandom());
         PrivateFiles.create(file, secret + "\n");
         return Tokens.digest(secret);

@@ -44,17 +44,11 @@ class BackupIT {
             String oldToken = cluster.operatorOptions().token();
             assertThat(backUpAmongPayments(vatline, cluster, old).get("kernels").asInt())
                     .isEqualTo(BANKS);
-            assertThat(vatline.succeed("restore saved --check").output())
-                    .contains("intact", "--new-token")
-                    .doesNotContain("restored =");
-            String setting = newSettings(vatline, "new.token");
-            assertThat(newSettings(vatline, "other.token").lines())
-                    .as("the lines of another attempt")
-                    .hasSize(2)
-                    .noneMatch(setting::contains);
+            String setting = newSetting(vatline);
+            assertThat(newSetting(vatline)).as("the line of another attempt").isNotEqualTo(setting);
 
             cluster.killAll();
-            Files.writeString(cluster.tokenFile(), Files.readString(folder.resolve("new.token")));
+            Files.delete(cluster.tokenFile());
 
             LocalNode straggler = cluster.node("eu-3");
             restoreInPlace(vatline, List.of(cluster.node("eu-1"), cluster.node("eu-2")), setting);
@@ -63,6 +57,7 @@ class BackupIT {
             straggler.kill();
             restoreInPlace(vatline, List.of(straggler), setting);
             straggler.start();
+            vatline.succeed("init " + straggler.configFile() + " " + cluster.tokenFile());
             try (LocalCluster restored = LocalCluster.open(cluster.folder())) {
                 restored.awaitHealthy(PATIENCE);
 
@@ -121,9 +116,9 @@ class BackupIT {
         }
     }
 
-    private static String newSettings(Launcher vatline, String tokenFile) throws Exception {
-        String output = vatline.succeed("restore saved --check --new-token " + tokenFile)
-                .output();
+    private static String newSetting(Launcher vatline) throws Exception {
+        String output = vatline.succeed("restore saved --check").output();
+        assertThat(output).contains("intact");
         return output.substring(output.indexOf("restored = "));
     }
 
@@ -133,23 +128,9 @@ class BackupIT {
             Path file = node.dataFolder().resolveSibling("node.toml");
             command += " " + file;
             if (nodes.size() == 1) {
-                assertThat(vatline.run(command).output()).contains("is not for this backup", "--check --new-token");
+                assertThat(vatline.run(command).output()).contains("is not for this backup", "--check");
             }
-            Files.writeString(
-                    file,
-                    Files.readString(file)
-                            .replace(
-                                    "[cluster]",
-                                    "[cluster]\n" + setting.lines().toList().getFirst()));
-            if (nodes.size() == 1) {
-                assertThat(vatline.run(command).output()).contains("may have been revoked");
-            }
-            Files.writeString(
-                    file,
-                    Files.readString(file)
-                            .replaceFirst(
-                                    "admin_token_sha256.*",
-                                    setting.lines().toList().getLast()));
+            Files.writeString(file, Files.readString(file).replace("[cluster]", "[cluster]\n" + setting));
             if (nodes.size() == 1) {
                 assertThat(vatline.run(command).output()).contains("is not empty");
             }

@@ -28,9 +28,9 @@ class OneNodeIT {
     void found() throws Exception {
         vatline = Launcher.packaged(folder);
         vatline.succeed("authority create secrets eu-1");
-        configure(vatline.succeed("token first first").output());
+        configure("");
         start();
-        vatline.succeed("init" + as("first"));
+        vatline.succeed("init node.toml first");
     }
 
     @AfterEach
@@ -42,32 +42,35 @@ class OneNodeIT {
     @Test
     void aRevokedFirstTokenFoundsNothingOnAnEmptyFolder() throws Exception {
         revoke("first");
-        assertThat(vatline.succeed("init" + as("second")).output()).contains("already founded");
+        assertThat(vatline.succeed("init node.toml second").output()).contains("already founded");
         loseTheFolder();
         start();
 
-        assertThat(vatline.run("init --again" + as("first")).output()).contains("has been revoked", "token first");
-
-        loseTheFolder();
-        configure(vatline.succeed("token first third").output());
-        start();
-        assertThat(vatline.succeed("init" + as("third")).output()).contains("Founded");
+        assertThat(vatline.run("init node.toml first --wait 1").output()).contains("founds no cluster");
+        assertThat(vatline.succeed("init node.toml third").output()).contains("Founded");
+        assertThat(vatline.run("status" + as("first")).output()).contains("not known, or has been revoked");
     }
 
     @Test
     void aRevokedFirstTokenDoesNotComeBackWithASecondRestore() throws Exception {
         vatline.succeed("backup saved" + as("first"));
-        String lines = vatline.succeed("restore saved --check --new-token new").output();
+        String lines = vatline.succeed("restore saved --check").output();
         loseTheFolder();
         configure(lines.substring(lines.indexOf("restored = ")));
         vatline.succeed("restore saved node.toml");
         start();
-        vatline.succeed("status --wait 90" + as("new"));
+        String founded = vatline.succeed("init node.toml new").output();
         revoke("new");
         loseTheFolder();
 
+        vatline.succeed("restore saved node.toml");
+        start();
+        assertThat(vatline.run("status --wait 5" + as("new")).output()).contains("knows no token");
+
+        loseTheFolder();
+        configure(lines.substring(lines.indexOf("restored = ")) + founded.substring(founded.indexOf("id = ")));
         assertThat(vatline.run("restore saved node.toml").output())
-                .contains("has been revoked", "--new-token")
+                .contains("has cluster.id")
                 .doesNotContain("Restored");
     }
 

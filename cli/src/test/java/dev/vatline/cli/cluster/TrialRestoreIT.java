@@ -81,12 +81,11 @@ class TrialRestoreIT {
     @Timeout(300)
     void aConfigurationMustSayWhetherItsNodePosts() throws Exception {
         backUpDuringTheFirstOfTwoCalls();
-        String settings =
-                vatline.succeed("restore saved --check --new-token new.token").output();
+        String settings = vatline.succeed("restore saved --check").output();
         Path file = folder.resolve("cluster/nodes/eu-1/node.toml");
         Files.move(file.resolveSibling("data"), folder.resolve("old-data"));
         String silent = Files.readString(file)
-                .replaceFirst("admin_token_sha256.*", settings.substring(settings.indexOf("restored = ")));
+                .replaceFirst("\\[cluster]", "$0\n" + settings.substring(settings.indexOf("restored = ")));
         Files.writeString(file, silent);
         assertThat(vatline.run("restore saved " + file).output()).contains("hold_posts = true for a trial");
 

@@ -68,8 +68,16 @@ public sealed interface AdminRequest {
         }
     }
 
-    /** Founds the cluster, if every founder answers and has no past. It is done once the keepers may hold their first election. */
-    record Found() implements AdminRequest {}
+    /**
+     * Founds the cluster if every founder answers and has no past, and gives it its first token. It needs a node's key, and is repeated until it
+     * is done or refused.
+     *
+     * @param digest the token's. The command of 0.5.0 sends none.
+     */
+    record Found(Optional<String> digest) implements AdminRequest {}
+
+    /** Asks a founder whether its configuration allows a {@link Found}. Only a node can send this. */
+    record MayFound() implements AdminRequest {}
 
     /** One keeper's part of a {@link Found}. Only a node can send this. */
     record PermitFounding() implements AdminRequest {}

@@ -8,6 +8,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -62,17 +62,15 @@ public final class AdminRouter {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
-    private final BooleanSupplier hasPast;
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private long lastQuestion;
     private int rounds;
 
     /** Questions are numbered from {@code seed}, so that an answer to an earlier process is not taken for one. */
-    public AdminRouter(Loop loop, Self self, Channels channels, BooleanSupplier hasPast, long seed) {
+    public AdminRouter(Loop loop, Self self, Channels channels, long seed) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
-        this.hasPast = hasPast;
         lastQuestion = seed >>> 16;
     }
 
@@ -96,8 +94,8 @@ public final class AdminRouter {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
-            case AdminRequest.OverrideGate order -> overrideIfFounded(order.group(), who, reply);
-            case AdminRequest.Found _ -> found(reply);
+            case AdminRequest.OverrideGate order -> override(order.group(), who, reply);
+            case AdminRequest.Found(Optional<String> digest) -> found(digest.orElse(""), who, reply);
             case AdminRequest.Deny deny ->
                 ask(
                         request,
@@ -113,6 +111,7 @@ public final class AdminRouter {
                     AdminRequest.KeepEntry _,
                     AdminRequest.KeepCopies _,
                     AdminRequest.KeepMapEntries _,
+                    AdminRequest.MayFound _,
                     AdminRequest.PermitFounding _ -> reply.accept(new AdminReply.Refused("only a node can propose"));
             case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _, AdminRequest.ReadCopies _ ->
                 askGroup(request, Charter.KEEPERS, reply);
@@ -221,33 +220,50 @@ public final class AdminRouter {
         });
     }
 
-    private void found(Consumer<AdminReply> reply) {
-        if (self.charter().restoredKernels() > 0) {
-            reply.accept(new AdminReply.Refused(
-                    "the configuration names a backup, so only `vatline restore` founds this cluster"));
+    /** The first token is an ordinary change of the map, so an interruption anywhere leaves a cluster that the same request finishes. */
+    private void found(String digest, String who, Consumer<AdminReply> reply) {
+        List<Token> tokens = self.charter().tokens();
+        if (tokens.isEmpty()) {
+            amend(new Amendment.Found(digest), who, answer -> {
+                if (answer instanceof AdminReply.Unavailable) {
+                    permitFirstElection(answer, reply);
+                } else {
+                    reply.accept(answer);
+                }
+            });
+        } else {
+            boolean isRepeated =
+                    tokens.stream().anyMatch(token -> token.digest().equals(digest));
+            reply.accept(isRepeated ? new AdminReply.Done() : new AdminReply.Refused(Founding.ALREADY));
+        }
+    }
+
+    /** @param leaderless the reply while the map has no leader */
+    private void permitFirstElection(AdminReply leaderless, Consumer<AdminReply> reply) {
+        if (self.isRestored()) {
+            checkFounders(founders -> reply.accept(
+                    founders.areAllEmpty() ? new AdminReply.Refused(FoundingCheck.UNRESTORED) : leaderless));
             return;
         }
-        checkFounders(founders -> founders.objection()
-                .ifPresentOrElse(reply, () -> askGroup(new AdminRequest.PermitFounding(), Charter.KEEPERS, reply)));
+        List<Integer> nodes = everyone();
+        ask(
+                new AdminRequest.MayFound(),
+                nodes,
+                answers -> checkFounders(founders -> answers.stream()
+                        .filter(AdminReply.Refused.class::isInstance)
+                        .findFirst()
+                        .or(founders::objection)
+                        .or(() -> Optional.of(leaderless).filter(_ -> answers.size() < nodes.size()))
+                        .ifPresentOrElse(
+                                reply,
+                                () -> askGroup(
+                                        new AdminRequest.PermitFounding(),
+                                        Charter.KEEPERS,
+                                        _ -> reply.accept(leaderless)))));
     }
 
     private void checkFounders(Consumer<FoundingCheck> then) {
         askStatus(everyone(), status -> then.accept(new FoundingCheck(status)));
-    }
-
-    /** Where no node has anything to go on from, an override would be a second way to found a cluster. */
-    private void overrideIfFounded(int group, String who, Consumer<AdminReply> reply) {
-        if (hasPast.getAsBoolean()) {
-            override(group, who, reply);
-            return;
-        }
-        checkFounders(founders -> {
-            if (founders.areAllEmpty()) {
-                reply.accept(new AdminReply.Refused(FoundingCheck.UNFOUNDED));
-            } else {
-                override(group, who, reply);
-            }
-        });
     }
 
     private void override(int group, String who, Consumer<AdminReply> reply) {

@@ -11,9 +11,8 @@ import java.util.stream.Collectors;
 
 /** Whether a cluster may be founded, by what its nodes have just said of themselves. */
 record FoundingCheck(AdminReply.Reports reports) {
-    static final String UNFOUNDED = "no node that answers has any data. If the cluster is new, run `vatline init`, or"
-            + " `vatline restore` if it is to come from a backup. If it has run before, stop its nodes, put their data folders"
-            + " back or mount their volumes, and start them again";
+    static final String UNRESTORED =
+            "the configuration names a backup, and no node has it: stop the nodes, and run `vatline restore` first";
 
     /** Whether no node that answered has a past, or has taken part in any election. */
     boolean areAllEmpty() {
@@ -22,13 +21,13 @@ record FoundingCheck(AdminReply.Reports reports) {
                 && nodesWith(replica -> replica.term() > 0 || isUnread(replica)).isEmpty();
     }
 
-    /** Why it must not be founded, or not yet. A term of the keepers alone is no past: that founding may have been cut short. */
+    /** Why its map may not hold a first election now. A term of the keepers alone is no past: that founding may have been cut short. */
     Optional<AdminReply> objection() {
         List<String> old = nodes(node -> node.hasPast()
                 || node.replicas().stream().anyMatch(each -> each.group() != Charter.KEEPERS && each.term() > 0));
         if (!old.isEmpty()) {
-            return Optional.of(new AdminReply.Refused("the cluster has run before, as the data of " + Health.someOf(old)
-                    + " shows, so nothing was changed. `vatline status` says what it waits for"));
+            return Optional.of(new AdminReply.Unavailable("the cluster has run before, as the data of "
+                    + Health.someOf(old) + " shows, and its map has no leader"));
         }
         Set<Integer> answered = reports.nodes().stream().map(NodeReport::node).collect(Collectors.toSet());
         List<String> silent = reports.map().nodes().stream()

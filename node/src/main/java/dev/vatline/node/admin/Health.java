@@ -103,11 +103,6 @@ public final class Health {
         return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
     }
 
-    /** Whether every node that answered is empty. */
-    public boolean isUnfounded() {
-        return new FoundingCheck(reports).areAllEmpty();
-    }
-
     /** Whether so few nodes answered that the others may be serving, out of the reach of the one that asked. */
     public boolean mayBeCutOff() {
 
@@ -205,10 +200,6 @@ public final class Health {
         List<String> problems = new ArrayList<>();
         problems.addAll(CertificateWarnings.problems(reports));
         addSilentNodes(problems);
-        if (isUnfounded()) {
-            problems.addFirst(FoundingCheck.UNFOUNDED);
-            return problems;
-        }
         addLeaderlessGroups(problems);
         addStalledLinks(problems);
         if (!map.unrepaired().isEmpty()) {

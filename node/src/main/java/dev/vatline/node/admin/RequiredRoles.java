@@ -54,7 +54,6 @@ public final class RequiredRoles {
     public static boolean isTakenAlone(AdminRequest request) {
         return request instanceof AdminRequest.Status
                 || request instanceof AdminRequest.OverrideGate
-                || request instanceof AdminRequest.Found
                 || request instanceof AdminRequest.Deny;
     }
 }

@@ -3,35 +3,24 @@ package dev.vatline.node.audit;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Self;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Lists an operator's founding, which no group can commit, and collection of cycles, which nodes also do by themselves. */
-public record AuditedRequests(Loop loop, Self self, OverrideEntries entries, Handler handler) {
+/** Lists an operator's collection of cycles, which nodes also do by themselves. */
+public record AuditedRequests(Loop loop, OverrideEntries entries, Handler handler) {
     /** Takes a client's request, and replies on the first loop. */
     public interface Handler {
         void take(AdminRequest request, String who, Consumer<AdminReply> reply);
     }
 
     public void take(AdminRequest request, String who, Consumer<AdminReply> reply) {
-        switch (request) {
-            case AdminRequest.Found _ ->
-                handler.take(request, who, answer -> {
-                    // A refused founding must leave an empty folder empty.
-                    if (answer instanceof AdminReply.Done) {
-                        entries.add(
-                                started(who, "init", self.map().cluster(), "").ending(AuditEntry.DONE),
-                                () -> reply.accept(answer));
-                    } else {
-                        reply.accept(answer);
-                    }
-                });
-            case AdminRequest.Collect order -> collect(order, who, reply);
-            default -> handler.take(request, who, reply);
+        if (request instanceof AdminRequest.Collect order) {
+            collect(order, who, reply);
+        } else {
+            handler.take(request, who, reply);
         }
     }
 

@@ -8,6 +8,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.AuditEntries;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Quota;
 import dev.vatline.node.peer.Records;
@@ -150,6 +151,7 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
             case Amendment.Emptied it -> List.of(AuditEntries.RETIRE, "kernels " + List.of(it.kernel()), "closed");
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
+            case Amendment.Found _ -> List.of("init", Founding.ADMIN, "the first token");
             case Amendment.Issue(Token token) ->
                 List.of("token create", token.name(), token.grant().describe());
             case Amendment.Widen it ->

@@ -107,7 +107,7 @@ public record Restore(Path folder, Manifest manifest) {
         return row.key()[0] == Space.VATS.code() && ServiceProgram.isNamed(Vat.read(new Decoder(row.value())).program);
     }
 
-    /** Writes a founder's replicas, the map's too, so that the cluster needs no {@code init}. The salt is a random number. */
+    /** Writes a founder's replicas, the map's too. That map has no token until {@code init}. The salt is a random number. */
     public void fill(Storage storage, Charter founding, String node, long salt, LongConsumer bytesRead) {
         if (!storage.groups().isEmpty()) {
             throw new BackupException("the data folder of " + node + " is not empty");

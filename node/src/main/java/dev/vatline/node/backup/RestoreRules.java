@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RestoreRules(Manifest manifest, boolean allowsRegion) {
     public static final String FIRST_STEP =
-            "Run `vatline restore FOLDER --check --new-token FILE` once, and put both lines"
-                    + " that it prints under [cluster] on every node";
+            "Run `vatline restore FOLDER --check` once, and put the line that it prints under [cluster] on every node";
 
     /** Throws unless a node with this first charter and this origin may be restored. */
     public void check(String node, Charter founding, @Nullable Origin origin) {
@@ -22,12 +21,6 @@ public record RestoreRules(Manifest manifest, boolean allowsRegion) {
                 || origin.attempt() == Origin.NO_ATTEMPT
                 || !origin.equals(manifest.origin().inAttempt(origin.attempt()))) {
             throw new BackupException("the configuration of " + node + " is not for this backup. " + FIRST_STEP);
-        }
-        // Nothing that a restore reads can show that an older token was revoked after the backup.
-        if (!origin.equals(origin.withNewToken(founding.tokens().getFirst().digest()))) {
-            throw new BackupException("the admin_token_sha256 of " + node
-                    + " is not of the token that was made for this restore, so it may have been revoked. "
-                    + FIRST_STEP);
         }
         if (founding.layout().replicas() > 1
                 && manifest.charter().map().hasZones()

@@ -54,6 +54,9 @@ public sealed interface Amendment {
     /** Raises the {@link ClusterVersion}. The node that passes this on has found that every node has it. */
     record Raise(int version) implements Amendment {}
 
+    /** Gives a cluster that has no token its first, and its {@link ClusterId}. */
+    record Found(String digest) implements Amendment {}
+
     record Issue(Token token) implements Amendment {}
 
     /** Gives all of a holder's tokens these rights, and every other that it has had. */

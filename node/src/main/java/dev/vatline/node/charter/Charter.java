@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>group</em> is one replicated log: a kernel's, under the kernel's number, or the keepers'.
  *
- * @param fingerprint of the first version. Nodes that differ in it belong to different clusters.
+ * @param fingerprint the {@link ClusterId}
  * @param firstMembers the members that each group started with: the keepers', and then each kernel's
  * @param restoredKernels kernels below this number came from a backup, so they must never start empty
  * @param changes the audit log's entries for the latest amendments. A node's copy can outlive the keepers' log, and its changes
@@ -100,6 +100,21 @@ public record Charter(
                 tokens,
                 restoredKernels,
                 latest,
+                pastRights,
+                clusterVersion,
+                quotas);
+    }
+
+    public Charter withFingerprint(long other) {
+        return new Charter(
+                other,
+                layout,
+                map,
+                keepers,
+                firstMembers,
+                tokens,
+                restoredKernels,
+                changes,
                 pastRights,
                 clusterVersion,
                 quotas);

@@ -1,18 +1,16 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.wire.Alias;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.Replaced;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -48,10 +46,9 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
         return new Origin(backup, number, directoryKernels, regions);
     }
 
-    /** The attempt for which a token has just been made. Its number shows that the old cluster never had that token. */
-    public Origin withNewToken(String digest) {
-        byte[] seal = Tokens.sha256(new Encoder().number(backup).text(digest).finish());
-        return inAttempt(ByteBuffer.wrap(seal).getLong());
+    /** An attempt that no other restore has. */
+    public Origin inNewAttempt(RandomGenerator random) {
+        return inAttempt(random.nextLong() | 1);
     }
 
     static boolean isGone(String region) {

@@ -193,7 +193,7 @@ public final class Self implements Topology {
         ownToken = token;
     }
 
-    /** False while its charter is only that of its configuration, whose token may have been revoked long ago. */
+    /** False while its charter is only that of its configuration, which may list nodes that were removed long ago. */
     public boolean knowsTokens() {
         return knowsTokens;
     }

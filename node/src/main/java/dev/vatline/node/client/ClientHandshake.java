@@ -89,8 +89,10 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
             tokens.start(hello.token(), this);
             return;
         }
-        Token token = self.knowsTokens() ? self.tokenOfNode(name) : null;
-        if (token == null) {
+        Token token = self.tokenOfNode(name);
+        if (!self.knowsTokens()) {
+            refused(Cause.UNAVAILABLE, "this node has no saved map, and has not heard from most of the map's nodes");
+        } else if (token == null) {
             refused(Cause.UNAVAILABLE, Labels.printable(name) + " is not in the cluster's map");
         } else {
             recognized(token);

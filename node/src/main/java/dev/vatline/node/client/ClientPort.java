@@ -341,7 +341,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     }
 
     private void administer(ToNode.Administer request) {
-        if (token.grant().roles().isEmpty()) {
+        if (token.grant().roles().isEmpty() && !self.isOfNode(token)) {
             send(answer(request, lacks(Role.ADMINISTER)));
             return;
         }
@@ -358,6 +358,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     }
 
     private @Nullable AdminReply refusalOf(AdminRequest request) {
+        if (request instanceof AdminRequest.Found && self.isOfNode(token)) {
+            return null;
+        }
         Role needed = RequiredRoles.of(request);
         if (!token.grant().may(needed)) {
             return lacks(needed);

@@ -8,6 +8,7 @@ import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
+ * @param id given if the file says that its cluster has been founded, by {@code cluster.id} or a first token's digest
  * @param origin null unless the cluster is founded from a backup
  * @param collectCyclesMillis the least time between two searches for cycles
  */
@@ -34,9 +36,15 @@ public record NodeConfig(
         @Nullable Web web,
         Tracing tracing,
         Charter founding,
+        OptionalLong id,
         @Nullable Origin origin,
         Tuning tuning,
         long collectCyclesMillis) {
+    /** What the node starts from if it has saved no charter. Its data folder is marked with {@link #founding}, which {@code cluster.id} does not change. */
+    public Charter firstCharter() {
+        return founding.withFingerprint(id.orElse(founding.fingerprint()));
+    }
+
     /** Reads the TLS files, and refuses them unless they are sound and this node's. */
     public Tls readTls() {
         Tls read = Tls.forNode(tls.authority(), tls.certificate(), tls.key());

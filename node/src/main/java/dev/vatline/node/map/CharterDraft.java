@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 
 /** The next version of a charter, while it is being edited. */
 final class CharterDraft {
+    long fingerprint;
     Layout layout;
     int clusterVersion;
     final List<Member> nodes;
@@ -36,6 +37,7 @@ final class CharterDraft {
 
     CharterDraft(Charter base) {
         this.base = base;
+        fingerprint = base.fingerprint();
         layout = base.layout();
         clusterVersion = base.clusterVersion();
         nodes = new ArrayList<>(base.map().nodes());
@@ -104,7 +106,7 @@ final class CharterDraft {
         ClusterMap map = new ClusterMap(
                 old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs, replaced);
         return new Charter(
-                base.fingerprint(),
+                fingerprint,
                 layout,
                 map,
                 seats.getFirst(),

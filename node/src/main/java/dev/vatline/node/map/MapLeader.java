@@ -300,6 +300,7 @@ public final class MapLeader {
                     Amendment.Limit _,
                     Amendment.Raise _,
                     Amendment.Zone _,
+                    Amendment.Found _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _,

@@ -5,6 +5,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.log.Storage;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterId;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
@@ -175,7 +176,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     /** The saved charter, or the first one if none is saved or its file is damaged. */
     public static Charter load(Storage storage, Charter founding) {
         byte[] saved = storage.load(Charter.FILE);
-        return saved == null ? founding : Migrations.readOwnCharter(saved);
+        return saved == null ? founding : ClusterId.applied(founding.fingerprint(), Migrations.readOwnCharter(saved));
     }
 
     public void start() {
@@ -348,10 +349,12 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
             return;
         }
         Charter charter = Charter.decode(bytes);
-        if (charter.fingerprint() != self.charter().fingerprint()) {
+        if (!ClusterId.agree(self.fingerprint(), charter.fingerprint())) {
             throw new MalformedException("a charter of another cluster");
         }
-        adopt(charter);
+        if (ClusterId.mayBecome(self.fingerprint(), charter.fingerprint())) {
+            adopt(charter);
+        }
     }
 
     public void checkIn() {
@@ -526,7 +529,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         }
     }
 
-    /** A cluster whose map has never had a leader must let its operator in, to found it. A lone keeper first hears a peer. */
+    /** A cluster whose map has never had a leader must let a node's key in, to found it. A lone keeper first hears a peer. */
     private void trustAgreedTokens() {
         List<Integer> keepers = self.charter().keepers().replicas();
         int agreeing = agreeingKeepers.size() + (keepers.contains(self.id()) ? 1 : 0);

@@ -93,6 +93,7 @@ final class SecondRegion {
                     Amendment.Keep _,
                     Amendment.Limit _,
                     Amendment.Raise _,
+                    Amendment.Found _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _ -> false;

@@ -3,6 +3,8 @@ package dev.vatline.node.map;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.ClusterId;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.map.Amender.Objection;
 import dev.vatline.runtime.Grant;
@@ -13,6 +15,16 @@ record TokenChanges(CharterDraft draft) {
     static final int MAX_TOKENS = 10_000;
     private static final int MAX_TOKEN_BYTES = 4096;
     private static final int MAX_PAST_BYTES = 8 << 20;
+
+    /** A cluster never gives up its last administrator, so one with no token has never had any. */
+    void issueFirst(String digest) throws Objection {
+        if (draft.tokens.isEmpty()) {
+            issue(Founding.firstToken(digest));
+            draft.fingerprint = ClusterId.drawn(draft.fingerprint, digest);
+        } else if (draft.tokens.stream().noneMatch(token -> token.digest().equals(digest))) {
+            throw new Objection(Founding.ALREADY);
+        }
+    }
 
     void issue(Token token) throws Objection {
         Amender.requireLabel("a token's name", token.name());

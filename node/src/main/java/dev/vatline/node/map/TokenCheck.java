@@ -2,6 +2,7 @@ package dev.vatline.node.map;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode.Cause;
@@ -86,6 +87,8 @@ public final class TokenCheck {
             asker.refused(
                     Cause.UNAVAILABLE,
                     "this node has no saved map, and takes no token until it reaches the map's leader or most of its replicas");
+        } else if (self.charter().tokens().isEmpty()) {
+            asker.refused(Cause.UNAVAILABLE, Founding.NO_TOKEN);
         } else if (map.isConfirmed()) {
             boolean isSuspended = self.charter().tokens().stream()
                     .anyMatch(known -> known.digest().equals(digest));

@@ -8,6 +8,7 @@ import dev.vatline.log.Storage;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterId;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,7 +30,8 @@ public final class FolderCheck {
         this.storage = storage;
         byte[] saved = storage.load(Charter.FILE);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
-        Charter charter = saved == null ? founding : Migrations.readOwnCharter(saved);
+        Charter charter =
+                saved == null ? founding : ClusterId.applied(founding.fingerprint(), Migrations.readOwnCharter(saved));
         Migrations.obstacles().forEach(each -> each.inFolder(storage, charter).ifPresent(obstacles::add));
         storage.groups().stream().filter(group -> !isGone(group, charter)).forEach(group -> check(group, charter));
     }

@@ -3,6 +3,7 @@ package dev.vatline.node.peer;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.ClusterId;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Accepted;
@@ -188,9 +189,12 @@ public final class PeerHandshake implements Connection.Listener {
         } else if (!hello.cluster().equals(cluster)) {
             return "the nodes belong to different clusters, %s and %s"
                     .formatted(Labels.printable(hello.cluster()), cluster);
-        } else if (hello.fingerprint() != charter.fingerprint()) {
+        } else if (!ClusterId.haveSameSettings(hello.fingerprint(), charter.fingerprint())) {
             return "the nodes belong to different clusters named %s: their [cluster] settings differ"
                     .formatted(cluster);
+        } else if (!ClusterId.agree(hello.fingerprint(), charter.fingerprint())) {
+            return "the nodes belong to different clusters named %s: `vatline init` has founded it twice, with the ids %016x and %016x"
+                    .formatted(cluster, hello.fingerprint(), charter.fingerprint());
         } else if (!hello.to().equals(self.name())) {
             return "the node at this address is %s, not %s".formatted(self.name(), Labels.printable(hello.to()));
         } else if (name.equals(self.name())) {

@@ -21,12 +21,8 @@ import org.junit.jupiter.api.Test;
 
 /** The configurations that a backup may be restored with. */
 class RestoreRulesTest {
-    private static final String CURRENT = Tokens.digest("current");
-    private static final String NEW = Tokens.digest("new");
-
-    private final Manifest manifest =
-            new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, CURRENT, null), List.of());
-    private final Origin origin = manifest.origin().withNewToken(NEW);
+    private final Manifest manifest = new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, null), List.of());
+    private final Origin origin = manifest.origin().inAttempt(7);
 
     @Test
     void theLastReleasesCommandCanBackUpARaisedCluster() {
@@ -42,34 +38,22 @@ class RestoreRulesTest {
     }
 
     @Test
-    void onlyTheTokenThatWasMadeForThisRestoreIsTaken() {
-        check(Placement.SPREAD, NEW, origin, false);
-
-        for (String digest : List.of(CURRENT, Tokens.digest("revoked before the backup"))) {
-            for (Origin line : List.of(origin, origin.inAttempt(1))) {
-                assertThatThrownBy(() -> check(Placement.SPREAD, digest, line, false))
-                        .hasMessageContainingAll("may have been revoked", "--new-token");
-            }
-        }
-    }
-
-    @Test
     void aSpreadPlacementIsGivenUpOnlyOnRequest() {
-        assertThatThrownBy(() -> check(Placement.REGION, NEW, origin, false))
+        assertThatThrownBy(() -> check(Placement.REGION, origin, false))
                 .hasMessageContaining("--allow-region-placement");
 
-        check(Placement.REGION, NEW, origin, true);
+        check(Placement.REGION, origin, true);
     }
 
     @Test
     void aBackupOfAClusterWithZonesNeedsZones() {
         RestoreRules rules = new RestoreRules(
-                new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, "z", CURRENT, null), List.of()), false);
+                new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, "z", null), List.of()), false);
 
-        assertThatThrownBy(() -> rules.check("n0", charter(Placement.SPREAD, NEW, origin), origin))
+        assertThatThrownBy(() -> rules.check("n0", charter(Placement.SPREAD, origin), origin))
                 .hasMessageContaining("a cluster with zones");
 
-        rules.check("n0", charter(Placement.SPREAD, "other", NEW, origin), origin);
+        rules.check("n0", charter(Placement.SPREAD, "other", origin), origin);
     }
 
     @Test
@@ -77,8 +61,8 @@ class RestoreRulesTest {
         Origin second = origin.inAttempt(-2);
 
         assertThat(Origin.parse(second.text())).isEqualTo(second);
-        assertThat(charter(Placement.SPREAD, CURRENT, second).identity())
-                .isNotEqualTo(charter(Placement.SPREAD, CURRENT, origin).identity());
+        assertThat(charter(Placement.SPREAD, second).identity())
+                .isNotEqualTo(charter(Placement.SPREAD, origin).identity());
     }
 
     @Test
@@ -86,23 +70,22 @@ class RestoreRulesTest {
         Origin old = Origin.parse("0000000000000005 9 a*3 b*3 c*3");
 
         assertThat(old).isEqualTo(manifest.origin());
-        assertThatThrownBy(() -> check(Placement.SPREAD, CURRENT, old, false))
-                .hasMessageContaining("is not for this backup");
+        assertThatThrownBy(() -> check(Placement.SPREAD, old, false)).hasMessageContaining("is not for this backup");
     }
 
-    private void check(Placement placement, String digest, Origin from, boolean allowsRegion) {
-        new RestoreRules(manifest, allowsRegion).check("n0", charter(placement, digest, from), from);
+    private void check(Placement placement, Origin from, boolean allowsRegion) {
+        new RestoreRules(manifest, allowsRegion).check("n0", charter(placement, from), from);
     }
 
-    private static Charter charter(Placement placement, String digest, Origin from) {
-        return charter(placement, "", digest, from);
+    private static Charter charter(Placement placement, Origin from) {
+        return charter(placement, "", from);
     }
 
-    private static Charter charter(Placement placement, String zone, String digest, Origin from) {
+    private static Charter charter(Placement placement, String zone, Origin from) {
         List<Founding.Founder> founders = IntStream.range(0, 9)
                 .mapToObj(i ->
                         new Founding.Founder("n" + i, List.of("a", "b", "c").get(i / 3), zone, new Address("n" + i, 1)))
                 .toList();
-        return Founding.charter("test", new Layout(3, placement, 1), digest, founders, from);
+        return Founding.withoutToken("test", new Layout(3, placement, 1), null, founders, from);
     }
 }

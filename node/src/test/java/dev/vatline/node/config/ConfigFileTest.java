@@ -3,6 +3,7 @@ package dev.vatline.node.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.node.charter.ClusterId;
 import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -153,6 +154,30 @@ class ConfigFileTest {
                         .founding()
                         .fingerprint())
                 .isEqualTo(read(SAMPLE).founding().fingerprint());
+    }
+
+    @Test
+    void aDigestOfAnEarlierReleaseKeepsItsClustersIdAndIsNoToken() throws IOException {
+        NodeConfig config = read(SAMPLE);
+
+        assertThat(config.id()).as("what 0.5.0 prints for this file").hasValue(0x4ab92688b3af028bL);
+        assertThat(config.firstCharter().tokens()).isEmpty();
+    }
+
+    @Test
+    void anIdChangesTheFirstCharterAndNotTheFoldersMark() throws IOException {
+        NodeConfig fresh = read(SAMPLE.replaceFirst("admin_token_sha256.*", ""));
+        long id = ClusterId.drawn(fresh.founding().fingerprint(), "digest");
+        String founded = SAMPLE.replaceFirst("admin_token_sha256.*", ClusterId.setting(id));
+
+        assertThat(fresh.id()).isEmpty();
+        assertThat(read(founded).firstCharter().fingerprint()).isEqualTo(id);
+        assertThat(read(founded).founding().identity())
+                .isEqualTo(fresh.founding().identity());
+        assertThatThrownBy(() -> read(founded.replace("tidewater", "other")))
+                .hasMessageContaining("cluster.id is of a cluster");
+        assertThatThrownBy(() -> read(founded.replace("id = \"", "id = \"0")))
+                .hasMessageContaining("cluster.id must be");
     }
 
     @ParameterizedTest

@@ -315,6 +315,9 @@ public record Setting(
                 && (nodesPerRegion < 3 || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
+        if (hasUnmountedStart()) {
+            plan.foundedByInit();
+        }
         if (chores.contains(Chore.RAISE)) {
             plan.clusterVersion(Versions.OF_RELEASE.oldest());
         }

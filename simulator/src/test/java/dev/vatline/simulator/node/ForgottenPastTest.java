@@ -16,6 +16,7 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -671,11 +672,12 @@ class ForgottenPastTest {
 
     @Test
     void aFolderThatMissedAFalseFoundingIsSetAside() {
-        start(3);
+        start(World.plan().foundedByInit());
         SimulatedNode node = world.leaderOf(KERNEL);
         Map<SimulatedNode, Image> real = saveDisks(List.of(node));
         wipe(world.nodes());
-        assertThat(new Operator(world, "east").ask(new AdminRequest.Found())).isEqualTo(new AdminReply.Done());
+        // With the same token, as if its draft had been kept, so that the two clusters have one id.
+        assertThat(world.await(world.init(World.TOKEN))).isEqualTo(new AdminReply.Done());
         for (int elections = 0; elections < 3; elections++) {
             world.run(A_WHILE);
             SimulatedNode leader = world.leaderOf(KERNEL);
@@ -772,7 +774,11 @@ class ForgottenPastTest {
     }
 
     private void start(int replicas) {
-        world = World.plan().replicas(replicas).start();
+        start(World.plan().replicas(replicas));
+    }
+
+    private void start(Plan plan) {
+        world = plan.start();
         Client client = clientOn(KERNEL);
         client.await(Traffic.create(client, NAME, KERNEL).count(1));
         client.close();

@@ -1,13 +1,18 @@
 package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.client.Client;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
@@ -15,17 +20,18 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes found a cluster only when an operator asks, and only if none of them has a past. */
 class InitTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
+    private static final String OTHER = "other";
     private static final AdminReply DONE = new AdminReply.Done();
 
     private World world;
@@ -41,7 +47,7 @@ class InitTest {
         world.losePower();
         world.heal();
         assertNothingServes();
-        assertThat(operator.health().problems()).singleElement().asString().contains("vatline init", "mount");
+        assertThat(operator.ask(new AdminRequest.Status()).reason()).contains("vatline init", "mount");
 
         for (int node = 0; node < nodes; node++) {
             world.nodes().get(node).restoreDisk(real.get(node));
@@ -61,34 +67,85 @@ class InitTest {
         assertThat(init()).isEqualTo(DONE);
         operator.awaitHealthy();
         createTally();
-        assertRefused(init(), "has run before");
+        assertThat(init()).as("a repeat").isEqualTo(DONE);
+        assertRefused(init(OTHER), "already founded");
         assertThat(count(2)).isEqualTo(2);
     }
 
-    /** It would be right to refuse the command. */
-    @Test
-    @ExpectedToFail(
-            value = "the nodes look new, and the command keeps no record of a founding",
-            withExceptions = AssertionError.class)
-    void itLosesNoCallIfItIsRunWhileNoVolumeIsMounted() {
-        start(4, 3);
+    @ParameterizedTest(name = "{0} nodes, {1} replicas, node {2} has it")
+    @CsvSource({"4, 3, 0", "4, 3, 3", "4, 1, 3", "1, 1, 0"})
+    void oneFounderWithTheClustersIdRefusesToFoundItOnEmptyFolders(int nodes, int replicas, int configured) {
+        start(nodes, replicas);
+        long id = world.nodes().getFirst().charter().fingerprint();
         List<Image> real = world.nodes().stream().map(SimulatedNode::saveDisk).toList();
         wipe(world.nodes());
-        long last = 1;
-        if (init().equals(DONE)) {
-            createTally();
-            last = count(2);
-        }
         world.run(A_WHILE);
+        world.nodes().get(configured).configureClusterId(id);
+        world.losePower();
+        world.heal();
+
+        assertRefused(init(OTHER), "cluster.id");
+        assertNothingServes();
 
         IntStream.range(0, real.size()).forEach(node -> world.nodes().get(node).restoreDisk(real.get(node)));
         world.heal();
-        world.run(A_WHILE);
-        Client client = world.client("east");
-        var next = client.future(client.lookup("tally", Tally.class).count(last + 1));
-        world.run(A_WHILE);
+        assertThat(count(2)).isEqualTo(2);
+    }
 
-        assertThat(next).isCompletedWithValue(last + 1);
+    /** With no id, these nodes have the inputs of a new cluster. */
+    @Test
+    void aSecondFoundingOnUnmountedVolumesTakesNoOldClientAndSparesTheRealFolders() {
+        start(4, 3);
+        List<Image> real = world.nodes().stream().map(SimulatedNode::saveDisk).toList();
+        wipe(world.nodes());
+        assertThat(init(OTHER)).isEqualTo(DONE);
+        world.run(A_WHILE);
+        assertThat(Probe.client(world, "east-0", World.TOKEN).refusal().cause()).isEqualTo(Cause.TOKEN);
+
+        for (int node = 0; node < real.size(); node++) {
+            world.nodes().get(node).restoreDisk(real.get(node));
+            world.heal();
+            world.run(A_WHILE);
+            assertThat(Probe.client(world, "east-" + node, OTHER).last()).isInstanceOf(FromNode.Refused.class);
+        }
+        assertThat(count(2)).isEqualTo(2);
+        operator.awaitHealthy();
+    }
+
+    @Test
+    void aNodeRefusesTheFolderOfAnotherFoundingThanItsIds() {
+        start(4, 3);
+        long id = world.nodes().getFirst().charter().fingerprint();
+        wipe(world.nodes());
+        assertThat(init(OTHER)).isEqualTo(DONE);
+        world.run(A_WHILE);
+        SimulatedNode node = world.node("east-0");
+        node.crash();
+        node.configureClusterId(id);
+
+        assertThatThrownBy(node::restart).hasMessageContaining("Is the right volume mounted?");
+    }
+
+    @Test
+    void ofTwoCommandsAtOnceOneGetsTheFirstToken() {
+        start(4, 3);
+        wipe(world.nodes());
+        var one = world.init(World.TOKEN);
+        var other = world.init(OTHER);
+
+        assertThat(List.of(world.await(one), world.await(other)))
+                .containsExactlyInAnyOrder(DONE, new AdminReply.Refused(Founding.ALREADY));
+    }
+
+    @Test
+    void aTokenFoundsNothingOnEmptyFolders() {
+        start(4, 3);
+        wipe(world.nodes());
+
+        assertThat(operator.ask(new AdminRequest.Found(Optional.of(Tokens.digest(World.TOKEN))))
+                        .reason())
+                .isEqualTo(Founding.NO_TOKEN);
+        assertNothingServes();
     }
 
     @ParameterizedTest(name = "{0} replicas")
@@ -103,7 +160,7 @@ class InitTest {
         assertNothingServes();
 
         last.restart();
-        assertRefused(init(), "has run before");
+        assertRefused(init(OTHER), "already founded");
         world.run(A_WHILE);
         assertThat(operator.health().lead(0))
                 .as("the leader of a kernel that has lost every folder")
@@ -121,25 +178,28 @@ class InitTest {
         wipe(world.nodes().subList(0, 3));
         last.restart();
 
-        assertRefused(init(), "east-3");
+        assertThat(init().reason()).contains("has run before", "east-3");
+        assertNothingServes();
     }
 
     static IntStream moments() {
-        return IntStream.range(0, 40).map(step -> 250 * step);
+        return IntStream.range(0, 60).map(step -> step < 40 ? 250 * step : 25_000 * (step - 39));
     }
 
     @ParameterizedTest(name = "after {0} microseconds")
     @MethodSource("moments")
     void aFoundingThatAPowerCutInterruptsCanBeRepeated(int micros) {
-        world = World.plan().seed(micros).regions("east").start();
+        world = World.plan().seed(micros).regions("east").foundedByInit().start();
         operator = new Operator(world, "east");
         wipe(world.nodes());
-        assertThat(init()).isEqualTo(DONE);
+        world.run(A_WHILE);
+        var interrupted = world.init(World.TOKEN);
         world.run(Duration.ofNanos(1_000L * micros));
         world.losePower();
         world.heal();
 
-        var _ = init();
+        assertThat(init()).isEqualTo(DONE);
+        assertThat(world.await(interrupted)).isEqualTo(DONE);
         operator.awaitHealthy();
     }
 
@@ -150,8 +210,8 @@ class InitTest {
         wipe(world.nodes());
         world.run(A_WHILE);
 
-        assertRefused(operator.ask(new AdminRequest.OverrideGate(group)), "vatline init");
-        assertRefused(operator.ask(new AdminRequest.PermitFounding()), "only a node");
+        assertThat(operator.ask(new AdminRequest.OverrideGate(group)).reason()).contains("vatline init");
+        assertThat(operator.ask(new AdminRequest.PermitFounding()).reason()).contains("vatline init");
         assertNothingServes();
     }
 
@@ -185,7 +245,7 @@ class InitTest {
                         .expect(AdminReply.Entries.class)
                         .entries())
                 .extracting(entry -> entry.who() + " " + entry.action())
-                .containsExactly("admin init");
+                .containsExactly("node east-0 init");
     }
 
     private void start(int nodes, int replicas) {
@@ -193,6 +253,7 @@ class InitTest {
                 .regions("east")
                 .nodesPerRegion(nodes)
                 .replicas(replicas)
+                .foundedByInit()
                 .start();
         operator = new Operator(world, "east");
         createTally();
@@ -200,7 +261,11 @@ class InitTest {
     }
 
     private AdminReply init() {
-        return operator.ask(new AdminRequest.Found());
+        return init(World.TOKEN);
+    }
+
+    private AdminReply init(String secret) {
+        return world.await(world.init(secret));
     }
 
     private void add(String name) {

@@ -8,45 +8,44 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The first token's digest stays in the nodes' configuration when it is revoked. These machines lose their notes of that too. */
+/** No configuration has a token, so machines that have lost everything cannot bring a revoked one back. */
 class RevokedFirstTokenTest {
     private static final Duration A_WHILE = Duration.ofSeconds(15);
 
-    private World world = World.plan().regions("east").start();
+    private World world = World.plan().regions("east").foundedByInit().start();
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itCannotFoundAClusterOnNodesThatAllStartEmpty() {
         revokeIt();
         world.nodes().forEach(SimulatedNode::destroy);
 
-        assertThat(restartAndAsk(new AdminRequest.Found())).isNotEqualTo(new AdminReply.Done());
+        assertThat(restartAndAsk(new AdminRequest.Found(Optional.of(Tokens.digest(World.TOKEN))))
+                        .reason())
+                .isEqualTo(Founding.NO_TOKEN);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void itDoesNotComeBackWithASecondRestoreFromOneConfiguration(@TempDir Path folder) {
         Restore backup = Backups.take(world, folder);
         world = World.plan().regions("east").restoring(backup).start();
-        Charter founding = world.node("east-0").charter();
         revokeIt();
         for (SimulatedNode node : world.nodes()) {
             node.destroy();
-            backup.fill(node.disk().storage(), founding, node.name(), 42, _ -> {});
+            node.restoreBackup();
         }
 
-        assertThat(restartAndAsk(new AdminRequest.ListTokens())).isNotInstanceOf(AdminReply.Tokens.class);
+        assertThat(restartAndAsk(new AdminRequest.ListTokens()).reason()).isEqualTo(Founding.NO_TOKEN);
     }
 
     private void revokeIt() {
