@@ -59,7 +59,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Migrations](migrations.md) | Reading one format, and refusing what cannot be migrated |
 | [Rolling upgrades](rolling-upgrades.md) | One version for every format, and how to add the next |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
-| [Founding](founding.md) | Why only `vatline init` founds a cluster |
+| [Founding](founding.md) | Why only `vatline init` founds a cluster, why it needs a node's key, and what a cluster's id is |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 | [Watching disks](watching-disks.md) | When a disk counts as nearly full, and where its replicas may go |
 | [Second failures](second-failures.md) | Permits and notes in memory: two ways for two intact replicas of three to go on, and why both were taken out |

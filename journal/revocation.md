@@ -51,8 +51,7 @@ A token with `--expires` bounds the time.
 
 A node of 0.4.0 tells no other node of its denials, and proposes none. So if only such nodes hear one while the map is down, the others get the same packets as if nobody had. The command says so, and an upgraded node proposes what it had saved.
 
-A restore reads a backup, a configuration and an empty folder. In one history that configuration founded a cluster before, which revoked its first token and was then destroyed. In another it was never used. The inputs are the same.
-A date in the `restored` line would only shorten the time for that, and a receipt beside the configuration stays behind when the file is copied to a new machine. So `restore` says that the lines are for one restore, and refuses them only [on a machine that saw the revocation](bugs/revoked-first-token-founded-a-cluster.md).
+A revoked first token could once come back with empty machines or a second restore. [No configuration holds a token now](founding.md#the-first-token-and-the-clusters-id).
 
 ## A removed node
 

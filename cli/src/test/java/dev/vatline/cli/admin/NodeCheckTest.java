@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.NodeProcess;
-import dev.vatline.node.access.Tokens;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.config.ConfigFile;
@@ -79,8 +78,6 @@ class NodeCheckTest {
                 replicas = 1
                 kernels_per_node = %d
                 nodes = [{ name = "ann", region = "eu", address = "127.0.0.1:7400" }]
-                %s
-                """.formatted(
-                        data, kernels, TokenCommand.setting(Tokens.digest("secret"))));
+                """.formatted(data, kernels));
     }
 }
