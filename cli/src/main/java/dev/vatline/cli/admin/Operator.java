@@ -15,8 +15,10 @@ import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -75,20 +77,20 @@ final class Operator {
     AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) throws InterruptedException {
         long startNanos = System.nanoTime();
         String said = "";
-        boolean wasSilent = false;
+        Set<String> silences = new HashSet<>();
         while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
             AdminReply reply = client().ask(new AdminRequest.Status(), POLL).join();
             List<String> problems;
             if (reply instanceof AdminReply.Unavailable silence) {
-                problems = List.of(wasSilent ? said : silence.describe());
+                problems = List.of(silences.add(silence.reason()) ? silence.describe() : said);
             } else {
+                silences.clear();
                 AdminReply.Reports reports = reply.expect(AdminReply.Reports.class);
                 if (isDone.test(reports)) {
                     return reports;
                 }
                 problems = new Health(reports).problems();
             }
-            wasSilent = reply instanceof AdminReply.Unavailable;
             String progress = problems.isEmpty()
                     ? said
                     : problems.getFirst() + (problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "");
