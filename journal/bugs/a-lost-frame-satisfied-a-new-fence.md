@@ -19,8 +19,7 @@ A gap of exactly that size lacks no frame, so acknowledgments pass it.
 
 **Cost.** One row at each peer for each override.
 
-**Still open.** Folders that go back with no override skip nothing: skipping at every restart would add a row for each link each time. Two overrides of one folder skip the same positions. A link skips only once however many overrides it owes, and not at all from a folder of version 4.
-These four have tests that are expected to fail. A reference that is handed back to the overridden kernel also loses its fence.
+**Later.** That left five cases, which [skipping by age](../skipping-lost-numbers.md) ends from cluster version 6.
 
 The fix also turned a wrong order into an endless wait, which an independent test of it found. If only an abandoned kernel saw the lost commits, the overridden one goes on serving, so nothing strands a call whose fence names a lost frame (`OverriddenFenceTest`).
 `Gate.isLost` could count skipped positions. That is untried: the gate would also have to release what waits when a gap shrinks to a skip, and to strand calls where no kernel has been abandoned.

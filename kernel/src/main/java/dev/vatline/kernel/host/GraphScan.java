@@ -108,6 +108,7 @@ public final class GraphScan {
                     STALLED_STEPS,
                     STALLED_PROMISES,
                     GAPS,
+                    SKIPS,
                     BLOB_DRAFTS,
                     TIME_WAITS,
                     CUT_SWEEPS,

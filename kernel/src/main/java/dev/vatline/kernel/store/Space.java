@@ -99,7 +99,7 @@ public enum Space {
     STALLED_STEPS(42),
     /** (vat, promise): how many continuations in stalls awaited it. Beside a broken one: the object that waits for them. */
     STALLED_PROMISES(43),
-    /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
+    /** (last position, 0 or 1): the first of a stretch of positions that have not arrived though a later one has, or that were skipped. */
     GAPS(44),
     /** (vat, 0): how much it has saved. See {@link SavedSizes} and {@link StepCounts}. */
     SAVED_SIZES(47),
@@ -162,7 +162,9 @@ public enum Space {
     /** (id, 0): some entries of promises that vats were given in the last seconds. */
     PASSED_PROMISES(80),
     /** (vat, result): an outcome that was on its way to an abandoned kernel, until the next repair. */
-    KEPT_ANSWERS(81);
+    KEPT_ANSWERS(81),
+    /** (peer, last sequence number): one of the latest stretches that this kernel has skipped on the link to it. */
+    SKIPS(82);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -27,7 +27,9 @@ final class ArrivedChunks {
     /** Checks a chunk of a new bundle, and changes nothing. Returns the bundle's frames if the chunk ends it. */
     List<Envelope> open(int peer, Chunk chunk) {
         Decoder in;
-        if (chunk.count() == 1) {
+        if (chunk.isSkip()) {
+            return List.of();
+        } else if (chunk.count() == 1) {
             in = new Decoder(chunk.bytes());
         } else if (!isNext(peer, chunk)) {
             return List.of();

@@ -16,7 +16,18 @@ import java.util.Objects;
  * @param inline the frames' bytes if they are few and mention no large array, or else nothing
  * @param arrays otherwise the large arrays that the frames mention, and last the frames' own bytes
  */
-record Bundle(long firstSequence, int frames, byte[] inline, List<LargeArray> arrays) {
+record Bundle(long firstSequence, long frames, byte[] inline, List<LargeArray> arrays) {
+    /** All the bytes of a bundle that only {@linkplain Skips skips} its positions. No frame is so short. */
+    static final int SKIP_BYTES = 1;
+
+    static Bundle skipping(long first, long last) {
+        return new Bundle(first, last - first + 1, new byte[SKIP_BYTES], List.of());
+    }
+
+    boolean isSkip() {
+        return inline.length == SKIP_BYTES;
+    }
+
     long lastSequence() {
         return firstSequence + frames - 1;
     }
@@ -36,10 +47,13 @@ record Bundle(long firstSequence, int frames, byte[] inline, List<LargeArray> ar
 
     /** What its chunks count as, from one of them on. */
     long costFrom(int chunk) {
-        return bytesFrom(chunk) + Skips.framesAmong(frames) * Costs.FRAME_BYTES;
+        return bytesFrom(chunk) + (isSkip() ? 0 : frames * Costs.FRAME_BYTES);
     }
 
     List<Envelope> open(int sender, int receiver) {
+        if (isSkip()) {
+            return List.of();
+        }
         Iterator<LargeArray> mentioned = arrays.iterator();
         Decoder in = new Decoder(arrays.isEmpty() ? inline : arrays.getLast().whole());
         return Envelope.readAll(sender, receiver, firstSequence, frames, in.fetchingLarge(_ -> mentioned.next()));
@@ -54,7 +68,7 @@ record Bundle(long firstSequence, int frames, byte[] inline, List<LargeArray> ar
 
     static Bundle read(Decoder in) {
         long firstSequence = in.amount();
-        int frames = in.count();
+        long frames = in.amount();
         byte[] inline = in.bytes();
         return new Bundle(
                 firstSequence,

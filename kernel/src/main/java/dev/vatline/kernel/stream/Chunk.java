@@ -7,7 +7,7 @@ import dev.vatline.base.Part;
 import dev.vatline.kernel.flow.Costs;
 
 /** A {@link Bundle} on its way, or part {@code index} of {@code count} of one. */
-record Chunk(long firstSequence, int frames, int index, int count, Part part) {
+record Chunk(long firstSequence, long frames, int index, int count, Part part) {
     long lastSequence() {
         return firstSequence + frames - 1;
     }
@@ -16,13 +16,22 @@ record Chunk(long firstSequence, int frames, int index, int count, Part part) {
         return index == count - 1;
     }
 
+    boolean isSkip() {
+        return count == 1 && bytes().length == Bundle.SKIP_BYTES;
+    }
+
+    /** How many frames have arrived once it has. */
+    long endedFrames() {
+        return isLast() && !isSkip() ? frames : 0;
+    }
+
     byte[] bytes() {
         return part.bytes();
     }
 
     /** What it takes of a grant. */
     long cost() {
-        return bytes().length + (isLast() ? Skips.framesAmong(frames) * Costs.FRAME_BYTES : 0);
+        return bytes().length + endedFrames() * Costs.FRAME_BYTES;
     }
 
     void write(Encoder out) {
@@ -30,7 +39,7 @@ record Chunk(long firstSequence, int frames, int index, int count, Part part) {
     }
 
     static Chunk read(Decoder in) {
-        Chunk chunk = new Chunk(in.amount(), in.count(), in.count(), in.count(), Part.read(in));
+        Chunk chunk = new Chunk(in.amount(), in.amount(), in.count(), in.count(), Part.read(in));
         if (chunk.firstSequence < 1
                 || chunk.frames < 1
                 || Position.sequence(chunk.lastSequence()) != chunk.lastSequence()

@@ -2,6 +2,8 @@ package dev.vatline.kernel.stream;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.store.LostNumbers;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 
@@ -17,7 +19,9 @@ final class Doubts {
 
     private final Store store;
     private long count;
-    private long countAtOverride;
+    private long countAtV5Override;
+    private long skippedPositions;
+    private long savedPositions;
     private int lastTerm;
     private boolean isChanged;
 
@@ -28,7 +32,9 @@ final class Doubts {
             Decoder in = new Decoder(row);
             count = in.amount();
             lastTerm = in.count();
-            countAtOverride = in.remaining() > 0 ? in.amount() : 0;
+            countAtV5Override = in.remaining() > 0 ? in.amount() : 0;
+            skippedPositions = in.remaining() > 0 ? in.amount() : 0;
+            savedPositions = skippedPositions;
         } else if (store.isNew()) {
             lastTerm = FIRST_TERM;
         }
@@ -48,14 +54,23 @@ final class Doubts {
         isChanged = true;
     }
 
-    void addOverride() {
-        add();
-        countAtOverride = count;
+    /** How many positions each link must have {@linkplain Skips skipped} in all, before its next frame. */
+    long skippedPositions() {
+        return skippedPositions;
     }
 
-    /** Whether an override has come since there were so many. */
-    boolean hasOverrideAfter(long doubts) {
-        return doubts < countAtOverride;
+    /** Notes that commits may have been lost since the time of the rows. */
+    void addLoss(boolean isOverride) {
+        add();
+        skippedPositions += LostNumbers.ofLink(store, Position.last(0) - skippedPositions);
+        if (isOverride && store.version() < Versions.V6) {
+            countAtV5Override = count;
+        }
+    }
+
+    /** Whether an override at cluster version 5 has come since there were so many. */
+    boolean hasV5OverrideAfter(long doubts) {
+        return doubts < countAtV5Override;
     }
 
     /** Every new term is one: a leader cannot tell whether those that elected it have restarted on old disks. */
@@ -68,11 +83,16 @@ final class Doubts {
     }
 
     void seal() {
-        if (isChanged && store.hasChanges()) {
+        long positions = store.version() < Versions.V6 ? 0 : skippedPositions;
+        if ((isChanged || positions != savedPositions) && store.hasChanges()) {
+            savedPositions = positions;
             isChanged = false;
             Encoder out = new Encoder().number(count).number(lastTerm);
-            if (countAtOverride > 0) {
-                out.number(countAtOverride);
+            if (countAtV5Override > 0 || positions > 0) {
+                out.number(countAtV5Override);
+            }
+            if (positions > 0) {
+                out.number(positions);
             }
             store.rowsToChange().put(KEY, out.finish());
         }

@@ -185,17 +185,28 @@ public final class Gate {
         if (isRequest && !passes) {
             requests.noteWaiting(envelope);
         }
-        long position = envelope.position();
-        long next = Position.of(Position.sender(position), link.received + 1);
-        if (gaps.covers(position, position)) {
-            gaps.fill(position);
-        } else if (position >= next) {
-            if (position > next) {
-                gaps.add(next, position - 1);
-            }
-            link.received = Position.sequence(position);
-        }
+        noteArrival(link, envelope.position(), envelope.position());
         return passes;
+    }
+
+    /** Takes a kernel's word, which has not come before, that it {@linkplain Skips skips} these sequence numbers. */
+    void skip(int sender, long first, long last) {
+        noteArrival(
+                arrivals.editOrAdd(sender, 0, Arrivals::new), Position.of(sender, first), Position.of(sender, last));
+        gaps.addSkip(Position.of(sender, first), Position.of(sender, last));
+        gaps.oldSkips(sender).stream().filter(skip -> !isAwaited(skip)).forEach(gaps::forgetSkip);
+    }
+
+    private void noteArrival(Arrivals link, long first, long last) {
+        long next = Position.of(Position.sender(first), link.received + 1);
+        if (gaps.areMissing(first, last)) {
+            gaps.fill(first, last);
+        } else if (first >= next) {
+            if (first > next) {
+                gaps.addMissing(next, first - 1);
+            }
+            link.received = Position.sequence(last);
+        }
     }
 
     /**
@@ -354,10 +365,11 @@ public final class Gate {
 
     /** The kernels that have skipped a position for which a frame waits here. It never passes. */
     Stream<Integer> sendersOfAwaitedSkips() {
-        return gaps.skips()
-                .filter(skip ->
-                        awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor()))
-                .map(skip -> Position.sender(skip.major()));
+        return gaps.skips().filter(this::isAwaited).map(skip -> Position.sender(skip.major()));
+    }
+
+    private boolean isAwaited(Key skip) {
+        return awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor());
     }
 
     long parkedFrames(int sender) {
@@ -371,7 +383,8 @@ public final class Gate {
             return position == Position.NONE;
         }
         return Position.sequence(position) <= link.received
-                && !gaps.covers(position, position)
+                && !gaps.areMissing(position, position)
+                && !gaps.isSkipped(position)
                 && (link.parked == 0 || (parked.peek(position, 0) == null && !isInLot(position)));
     }
 
@@ -424,7 +437,9 @@ public final class Gate {
     private boolean isLost(long position) {
         int sender = Position.sender(position);
         long sequence = Position.sequence(position);
-        return abandonments.isRepaired(sender) && sequence > 0 && lacks(sender, sequence, sequence);
+        return abandonments.isRepaired(sender)
+                && sequence > 0
+                && (lacks(sender, sequence, sequence) || gaps.isSkipped(position));
     }
 
     /** As {@link #passed}, but short of any stranded frame whose sender may not know of that yet. */
@@ -432,9 +447,9 @@ public final class Gate {
         return Math.min(passed(sender), abandonments.reportable(sender));
     }
 
-    /** Whether none of a kernel's frames from {@code first} to {@code last} has come. */
+    /** Whether none of a kernel's frames from {@code first} to {@code last} has come, or been skipped. */
     boolean lacks(int sender, long first, long last) {
-        return first > highest(sender) || gaps.covers(Position.of(sender, first), Position.of(sender, last));
+        return first > highest(sender) || gaps.areMissing(Position.of(sender, first), Position.of(sender, last));
     }
 
     /** Every frame from a kernel up to this sequence number has come. */

@@ -19,7 +19,7 @@ public final class LinkFacts {
                 Outbox.Marks marks = Outbox.Marks.read(in);
                 yield List.of(new Fact.Outgoing(
                         peer,
-                        Skips.framesAmong(marks.sent() - marks.acknowledged()),
+                        links.framesBetween(peer, marks.acknowledged(), marks.sent()),
                         marks.backlogBytes(),
                         links.stalledMillis(peer)));
             }

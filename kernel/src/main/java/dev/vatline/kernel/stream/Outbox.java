@@ -45,6 +45,8 @@ final class Outbox {
     /** Which of the bundles have yet to be sent. */
     final SendQueue unsent;
 
+    final Skips skips;
+
     private final int peer;
     private final Store store;
     private final int inlineBytes;
@@ -68,6 +70,7 @@ final class Outbox {
             Table<Bundle> bundles,
             HeavyRuns heavyRuns,
             Doubts doubts,
+            Skips skips,
             Marks marks) {
         this.peer = peer;
         this.store = store;
@@ -76,6 +79,7 @@ final class Outbox {
         this.bundles = bundles;
         this.heavyRuns = heavyRuns;
         this.doubts = doubts;
+        this.skips = skips;
         sealedDoubts = marks.doubts;
         forks = marks.forks;
         passedStamp = marks.passedStamp;
@@ -132,12 +136,32 @@ final class Outbox {
         return backlogBytes;
     }
 
-    Envelope post(int sender, long[] after, long flow) {
-        if (doubts.hasOverrideAfter(sealedDoubts) && unsealed.isEmpty()) {
-            fork();
-            keep(SendQueue.SHARED, Skips.from(sent + 1));
-            sent += Skips.POSITIONS;
+    long unacknowledgedFrames() {
+        return skips.framesBetween(acknowledged, sent);
+    }
+
+    boolean mustSkip() {
+        return skips.isDue() || doubts.hasV5OverrideAfter(sealedDoubts);
+    }
+
+    /** Skips what is due. The outbox must have been sealed. */
+    void skip() {
+        boolean owesV5Skip = doubts.hasV5OverrideAfter(sealedDoubts);
+        fork();
+        if (owesV5Skip) {
+            skipThrough(sent + Skips.V5_POSITIONS);
         }
+        if (skips.isDue()) {
+            skipThrough(skips.take(sent));
+        }
+    }
+
+    private void skipThrough(long last) {
+        keep(SendQueue.SHARED, Bundle.skipping(sent + 1, last));
+        sent = last;
+    }
+
+    Envelope post(int sender, long[] after, long flow) {
         Envelope envelope = new Envelope(peer, Position.of(sender, ++sent), after, flow);
         unsealed.add(envelope);
         return envelope;
@@ -182,7 +206,7 @@ final class Outbox {
 
     /** Queues all that is unacknowledged again. */
     void rewind() {
-        long cost = backlogBytes + Skips.framesAmong(sealed() - acknowledged) * Costs.FRAME_BYTES;
+        long cost = backlogBytes + skips.framesBetween(acknowledged, sealed()) * Costs.FRAME_BYTES;
         unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
     }
 
@@ -194,6 +218,7 @@ final class Outbox {
             acknowledged = bundle.lastSequence();
             backlogBytes -= bundle.sizeBytes();
         }
+        skips.forgetOld(acknowledged);
         passed = Math.max(passed, Math.min(passedThere, acknowledged));
     }
 
@@ -205,9 +230,9 @@ final class Outbox {
         return frames;
     }
 
-    boolean hasSkipAt(long firstSequence) {
-        return sealed() - firstSequence >= Skips.POSITIONS
-                && bundle(firstSequence).frames() == Skips.POSITIONS;
+    boolean hasV5SkipAt(long firstSequence) {
+        return sealed() - firstSequence >= Skips.V5_POSITIONS
+                && bundle(firstSequence).frames() == Skips.V5_POSITIONS;
     }
 
     private void fork() {

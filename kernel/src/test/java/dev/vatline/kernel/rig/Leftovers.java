@@ -6,6 +6,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Position;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -18,6 +19,8 @@ public final class Leftovers {
     /** These have at most one row for each kernel or link. */
     private static final Set<Space> LASTING =
             EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS, Space.LAST_BREAK);
+
+    private static final int SKIPS_OF_A_LINK = 8;
 
     private Leftovers() {}
 
@@ -66,10 +69,15 @@ public final class Leftovers {
     private static List<String> rowsOf(Machine machine) {
         List<String> rows = new ArrayList<>();
         for (Space space : EnumSet.complementOf(EnumSet.copyOf(LASTING))) {
-            space.forEach(
-                    machine.rows,
-                    (key, _) -> rows.add(space + " " + Names.show(key.major())
-                            + (key.minor() == 0 ? "" : " " + Names.show(key.minor()))));
+            Map<Long, Integer> skipsByPeer = new HashMap<>();
+            space.forEach(machine.rows, (key, _) -> {
+                boolean isSkip = space == Space.SKIPS || (space == Space.GAPS && key.minor() != 0);
+                long peer = space == Space.GAPS ? Position.sender(key.major()) : key.major();
+                if (!isSkip || skipsByPeer.merge(peer, 1, Integer::sum) > SKIPS_OF_A_LINK) {
+                    rows.add(space + " " + Names.show(key.major())
+                            + (key.minor() == 0 ? "" : " " + Names.show(key.minor())));
+                }
+            });
         }
         return rows;
     }

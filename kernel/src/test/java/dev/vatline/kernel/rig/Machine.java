@@ -73,7 +73,12 @@ public final class Machine {
                 }
             });
         }
-        use(_ -> {});
+        // After a crash it cannot know that it has lost no commit, and so skips.
+        use(opened -> {
+            if (life > 0) {
+                opened.lead(life + 1, _ -> false, _ -> true);
+            }
+        });
     }
 
     public boolean isUp() {
@@ -144,6 +149,14 @@ public final class Machine {
                 }));
             }
         });
+    }
+
+    /** Crashes, and comes back on an earlier copy of its rows. */
+    public void goBackTo(MemoryRows old, long downMillis) {
+        crash(downMillis);
+        rows.all().forEach(row -> rows.delete(row.key()));
+        old.all().forEach(row -> rows.put(row.key(), row.value()));
+        rows.commit(rows.writes());
     }
 
     long connect(Peer peer, Principal principal) {

@@ -51,6 +51,11 @@ public final class Network {
         return captured.computeIfAbsent(List.of(from, to), _ -> new ArrayList<>());
     }
 
+    /** Ends a {@link #capture}. What it took stays lost. */
+    public void release(int from, int to) {
+        captured.remove(List.of(from, to));
+    }
+
     long frozenMillis() {
         long lastMillis =
                 Arrays.stream(clearAtMillis).flatMapToLong(Arrays::stream).max().orElseThrow();

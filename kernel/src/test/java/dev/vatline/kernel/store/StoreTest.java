@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store's structures against plain collections, across flushes and reopenings. */
 class StoreTest {
@@ -286,11 +285,11 @@ class StoreTest {
     @Test
     void aRestoreIsNoticedOnceAndSkipsNamesThatMayHaveBeenUsed() {
         assertThat(Restored.isBlank(rows)).isTrue();
-        assertThat(Restored.take(store)).isFalse();
+        assertThat(Restored.take(store, 0)).isFalse();
         rows.insert(Restored.row(0).key(), Restored.row(0).value());
 
-        assertThat(Restored.take(store)).isTrue();
-        assertThat(Restored.take(store)).isFalse();
+        assertThat(Restored.take(store, 0)).isTrue();
+        assertThat(Restored.take(store, 0)).isFalse();
         assertThat(store.nextSerial()).isBetween(1_000_000_000_000L, Names.SERIALS / 60);
         store.flush();
         assertThat(Restored.isBlank(rows)).isFalse();
@@ -302,25 +301,60 @@ class StoreTest {
                 .isLessThan(firstSerialAfter(Duration.ofDays(401)) - 100_000_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 9, 3_000, 100_000, 1_000_000_000})
+    void aRestartSkipsABillionSerialsAndMoreByTheAgeOfItsRows(long ageSeconds) {
+        flushAtTheStart();
+        long mayHaveUsed = 1_000_000_000 + 1_000_000 * Math.min(ageSeconds, 3_600);
+
+        assertThat(firstSerialOfRestart(ageSeconds)).isBetween(mayHaveUsed, 10_000_000_000L);
+    }
+
     @Test
-    @ExpectedToFail(value = "a restart skips at most about two billion", withExceptions = AssertionError.class)
-    void aRestartSkipsAllThatLostCommitsCanHaveUsed() {
+    void aSecondReturnToOneCopyStartsBeyondWhatTheFirstCanHaveUsed() {
+        flushAtTheStart();
+
+        for (long ageSeconds = 1; ageSeconds < 3_600; ageSeconds += 10) {
+            assertThat(firstSerialOfRestart(ageSeconds + 10))
+                    .isGreaterThan(firstSerialOfRestart(ageSeconds) + 10_000_000);
+        }
+    }
+
+    @Test
+    void serialsAndPositionsOutlastThousandsOfRestartsAfterLongIdleness() {
+        flushAtTheStart();
+        long positions = 1L << 48;
+        for (int restart = 1; restart <= 3_000; restart++) {
+            open(1);
+            store.advanceTime(store.timeMillis() + Duration.ofDays(5).toMillis());
+            LostNumbers.skipUnwitnessed(store);
+            positions -= LostNumbers.ofLink(store, positions);
+            store.noteChange();
+            store.flush();
+        }
+
+        assertThat(store.nextSerial()).isLessThan(Names.SERIALS / 3);
+        assertThat(positions).isGreaterThan(1L << 40);
+    }
+
+    private void flushAtTheStart() {
         store.advanceTime(1_000);
+        store.noteChange();
         store.flush();
-        long used = store.takeSerials(3_000_000_000L) + 3_000_000_000L;
+    }
 
+    private long firstSerialOfRestart(long ageSeconds) {
         open(1);
-        store.advanceTime(10_000);
-        Restored.skipUnwitnessed(store);
-
-        assertThat(store.nextSerial()).isGreaterThan(used);
+        store.advanceTime(store.timeMillis() + 1_000 * ageSeconds);
+        LostNumbers.skipUnwitnessed(store);
+        return store.nextSerial();
     }
 
     private long firstSerialAfter(Duration age) {
         rows.put(Restored.row(0).key(), Restored.row(0).value());
         open(1);
         store.advanceTime(age.toMillis());
-        Restored.take(store);
+        Restored.take(store, 0);
         return store.nextSerial();
     }
 

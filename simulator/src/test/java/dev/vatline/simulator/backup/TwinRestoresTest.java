@@ -20,9 +20,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two restores of one backup share nothing, and may count through the very same numbers. */
+/** Two restores of one backup share nothing, so only chance keeps their ids apart. */
 class TwinRestoresTest {
     interface Mint extends Remote {
         Promise<UUID> id();
@@ -108,10 +107,8 @@ class TwinRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore skips ids by the backup's age alone, and a long has no room for random bits",
-            withExceptions = AssertionError.class)
     void theirUniqueIdsDiffer() {
+        assertThat(Math.abs(one.uniqueIdFrom(0) - other.uniqueIdFrom(0))).isGreaterThan(1L << 34);
         long beyondBoth = Math.max(one.uniqueIdFrom(0), other.uniqueIdFrom(0)) + 1000;
 
         assertThat(one.uniqueIdFrom(beyondBoth)).isNotEqualTo(other.uniqueIdFrom(beyondBoth));
@@ -142,10 +139,8 @@ class TwinRestoresTest {
         assertThat(other.client.await(other.client.frontDesk().shown(own))).isEqualTo(other.mint);
     }
 
-    /** The counters are so close that a busy restore would soon reach the other's. */
+    /** The counters may meet, so the other bits must differ. */
     private static void assertDifferOnlyByChance(UUID id, UUID another) {
-        assertThat(Math.abs(id.getLeastSignificantBits() - another.getLeastSignificantBits()))
-                .isLessThan(1L << 26);
         assertThat(id.getMostSignificantBits()).isNotEqualTo(another.getMostSignificantBits());
     }
 

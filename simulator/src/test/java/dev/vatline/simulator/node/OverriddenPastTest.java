@@ -6,6 +6,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -27,7 +28,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an override has given up is never held against its kernel again. */
 class OverriddenPastTest {
@@ -86,7 +86,8 @@ class OverriddenPastTest {
     private String region;
     private String name;
     private int clients;
-    private int version = 5;
+    private int version = Versions.OF_RELEASE.newest();
+    private boolean isRaisedAfterTheCopy;
 
     @Test
     void otherNodesDoNotRemindTheOnlyKeeperOfIt() {
@@ -232,20 +233,24 @@ class OverriddenPastTest {
     }
 
     @Test
-    @ExpectedToFail(value = "both histories skip the same positions", withExceptions = AssertionError.class)
-    void norDoesItIfTheSameFolderIsOverriddenTwice() {
+    void aLostFrameDoesNotStandInAfterAnOverrideAtVersionFive() {
+        version = Versions.V5;
+
+        assertThat(followACallAfterOverrides(1)).isEqualTo("before");
+    }
+
+    @Test
+    void aLostFrameDoesNotStandInAfterTheSameFolderIsOverriddenTwice() {
         assertThat(followACallAfterOverrides(2)).isEqualTo("before");
     }
 
     @Test
-    @ExpectedToFail(value = "only an override skips positions", withExceptions = AssertionError.class)
-    void norDoesItIfTheKeepersMissThatTheFolderIsOld() {
+    void aLostFrameDoesNotStandInIfTheKeepersMissThatTheFolderIsOld() {
         assertThat(followACallAfterOverrides(0)).isEqualTo("before");
     }
 
     @Test
-    @ExpectedToFail(value = "a link skips once, however many overrides it owes", withExceptions = AssertionError.class)
-    void norDoesItIfItsLinkWasIdleSinceAnEarlierOverride() {
+    void aLostFrameDoesNotStandInOnALinkThatWasIdleSinceAnEarlierOverride() {
         Supplier<String> diary = startDiary(3);
         Map<SimulatedNode, Image> old = saveDisks();
         makeCallsToLose();
@@ -255,12 +260,13 @@ class OverriddenPastTest {
         assertThat(followACallAfterOverrides(1, diary)).isEqualTo("before");
     }
 
-    @Test
-    @ExpectedToFail(value = "its kernel opens at version 4", withExceptions = AssertionError.class)
-    void norDoesItIfTheFolderIsFromBeforeTheRaise() {
-        version = 4;
+    @ParameterizedTest(name = "{0} overrides")
+    @ValueSource(ints = {1, 2})
+    void aLostFrameDoesNotStandInIfTheFolderIsFromBeforeTheRaise(int overrides) {
+        version = Versions.V5;
+        isRaisedAfterTheCopy = true;
 
-        assertThat(followACallAfterOverrides(1)).isEqualTo("before");
+        assertThat(followACallAfterOverrides(overrides)).isEqualTo("before");
     }
 
     @Test
@@ -297,8 +303,8 @@ class OverriddenPastTest {
         world.run(A_WHILE);
         awaitCheckIn();
         Map<SimulatedNode, Image> old = saveDisks();
-        if (version == 4) {
-            new Operator(world, region).amend(new Amendment.Raise(5));
+        if (isRaisedAfterTheCopy) {
+            new Operator(world, region).amend(new Amendment.Raise(Versions.V6));
             world.run(A_WHILE);
         }
         if (overrides == 2) {

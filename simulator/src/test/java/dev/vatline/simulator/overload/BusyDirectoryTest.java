@@ -2,6 +2,7 @@ package dev.vatline.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
@@ -175,20 +176,32 @@ class BusyDirectoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the creator's kernel knows of its waiting request",
-            withExceptions = AssertionError.class)
-    void aVatInAnotherKernelFindsItToo() {
-        User bob = client.await(
-                client.create("bob", User.class, Blueprint.of(Person.class).onKernel(2)));
+    void aLookupInAnotherKernelCanPassACreationThatHasNotBeenAnswered() {
+        User bob = makeBob();
 
-        assertThatNoException().isThrownBy(() -> client.await(flooder.announce(1000, bob)));
+        assertThatThrownBy(() -> client.await(flooder.announce(1000, bob)))
+                .isInstanceOfSatisfying(
+                        Failure.class, failure -> assertThat(failure.type()).isEqualTo("NoSuchVat"));
+        world.settle();
+        assertThatNoException().isThrownBy(() -> client.await(bob.call("new")));
     }
 
     @Test
-    @ExpectedToFail(value = "a list follows no other caller's requests", withExceptions = AssertionError.class)
-    void herListHasItToo() {
-        var _ = client.await(flooder.relay(1000, Request.CREATE, flooder, Request.LOOK_UP));
+    void aLookupInAnotherKernelFindsAVatWhoseCreationHasBeenAnswered() {
+        User bob = makeBob();
+        client.await(client.await(flooder.relay(1000, Request.CREATE, flooder, Request.LOOK_UP))
+                .getFirst());
+
+        assertThatNoException().isThrownBy(() -> client.await(bob.call("new")));
+    }
+
+    @Test
+    void anotherVatsListCanMissANameOnlyUntilItsCreationIsAnswered() {
+        Promise<Void> created = client.await(flooder.relay(1000, Request.CREATE, flooder, Request.LOOK_UP))
+                .getFirst();
+        assertThat(client.await(ann.listed("new"))).isEmpty();
+
+        client.await(created);
 
         assertThat(client.await(ann.listed("new"))).hasSize(1);
     }
@@ -215,6 +228,11 @@ class BusyDirectoryTest {
         }
         world.await(done);
         return Duration.ofNanos(longestNanos);
+    }
+
+    private User makeBob() {
+        return client.await(
+                client.create("bob", User.class, Blueprint.of(Person.class).onKernel(2)));
     }
 
     private User make(String name) {

@@ -1,0 +1,62 @@
+# Skipping the numbers of lost commits
+
+**Problem.** If all of a kernel's folders go back, it gives out `uniqueId()`s and link positions again. A reused position
+[let a call run without the one before it](bugs/a-lost-frame-satisfied-a-new-fence.md). 0.5.0 skipped 2³⁰ positions after an override, which left five cases:
+folders too recent for the map to notice, a second override of one folder, a link that was idle between two overrides, a folder from before the raise, and a
+reference that is handed back. Two restores of one backup also counted through the same ids.
+
+| Option | Verdict |
+|---|---|
+| The map grants a fresh range after each restart | Planned, and not built. An override serves without the map, so it would need a second mechanism. A cut-off kernel must serve, so it cannot wait when its range runs out. A range of ids that lasts 19 hours at a million a second is 2³⁶, which allows 1,024 restarts. |
+| A fixed skip at every restart | A second return to one copy lands exactly on the first. |
+| A skip in units of 2³⁰, by the clock | The receiver could go on telling a skip by its length. But two returns within minutes get the same unit. |
+| A random skip | It is right only by chance, where age is right for certain in the usual cases. |
+| **Skip by the age of the rows** | Chosen. |
+
+**The rule.** A leader that may be on old rows owes each link 8,192 positions for each millisecond since the rows' time. A link uses fewer than that while it runs.
+So every history that comes from one folder stays below one line, skips included, and a new start begins on that line. It needs no witness, and the five cases are one.
+
+- The kernel stores the sum that it owes, and each link pays before its next frame. An idle link therefore costs nothing, and misses no skip.
+- The link to the kernel itself skips too. A handed-back reference to one of its own objects showed that.
+- The sender remembers its skips. It used to drop a handed-back position from a fence, since the receiver had reported all up to a later one as passed.
+- A skip is a bundle with no frames, of any length. The receiver takes it as such, and a lost frame that arrives late is dropped. At cluster version 5 a link still skips only 2³⁰ after an override, which 0.5.0 tells by its length.
+
+**Ids** follow the rule as far as 46 bits allow: 10⁹, and 1,024 for each millisecond. Nothing bounds how fast a kernel uses them, since a session leases half a million at once.
+An override skips 10¹² and by age, as before. A restore does that and then moves on by a random part of a 16th of what is left, about 4 × 10¹².
+Two restores that each use 10⁹ numbers of one kernel then meet once in 2,200 times. Before, they met for certain if the first outran the skip by age.
+
+## How long the numbers last
+
+Idle time counts as age, so an unlimited skip would use all positions in 400 days. Past a span, the skip wraps, and is one to two spans. So it does if the clock is not ahead of the rows.
+
+| | Exact up to an age of | The longest skips leave |
+|---|---|---|
+| Positions | 9.3 hours, a 1,024th of those left | A fifth after 1,000 restarts, and 3 × 10¹² after 3,000 |
+| Ids | 70 minutes, a 16,384th | A third after 10,000 restarts |
+
+A restart that takes 30 s uses 2.5 × 10⁸ positions, so a million of those fit.
+
+**Rows.** Each end keeps a link's last eight skips, and the receiver also any that a frame waits for. No kernel can know that no fence names a skip, so freeing all of them would be a guess.
+A restart skips only if no leader since the rows last changed is known to the new one, as after a power cut, or in a kernel with one replica.
+
+## What remains
+
+Each case needs every copy of a commit to be lost first, and a witness that has not yet stopped the kernel.
+
+| Case | Why nobody can tell |
+|---|---|
+| Lost commits used more ids than the skip, or more than 2.7 × 10¹¹ positions of one link | The folder and the map are the same whatever those commits used. |
+| A second return to a copy that is older than the span, a whole number of spans after the first, to within what the first used. Or one by a clock that has gone back to the first's time. | The folder is the same at a first and a second return. |
+| A fence from the lost commits is first used after eight further skips of its link | The link looks like one that has only restarted. |
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `OverriddenPastTest.norDoesItIf*` | They pass, as `aLostFrameDoesNotStandIn*`. The class now runs at version 6, with one case at version 5. The folder from before the raise is of version 5. |
+| `StoreTest.aRestartSkipsAllThatLostCommitsCanHaveUsed` | Deleted: it used 3 × 10⁹ ids in nine seconds, and any skip can be outdone so. `aRestartSkipsABillion*` and `aSecondReturn*` check the stated skip. |
+| `TwinRestoresTest` | `theirUniqueIdsDiffer` passes. The tests of `UUID`s no longer demand that the counters are close, and still demand different random bits. |
+| The bare kernels' rig | Every crash now skips. `Leftovers` allows eight skips at each end of a link. |
+| `BusyDirectoryTest.aVatInAnotherKernelFindsItToo`, `herListHasItToo` | They demanded an order that a name cannot carry, and that was never promised. Three tests check the manual's rule: a lookup or a list can pass a creation only until that is answered. |
+
+`SkipsTest` has the handed-back reference, and the bound on rows.
