@@ -5,10 +5,14 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Leftovers;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
+import dev.vatline.kernel.rig.Rig;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -18,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,16 +272,50 @@ class StreamsTest {
 
     @Test
     void aWaitingCallKeepsAllOfASmallStream() {
-        assertIsReadWithoutItsHome(new Press());
+        Press press = new Press();
+        readWithoutItsHome(press);
+
+        assertThat(press.read.size()).isEqualTo(2 * PAGES);
     }
 
     @Test
-    @ExpectedToFail(value = "what is past its room stays at its home", withExceptions = AssertionError.class)
-    void soItDoesOfOneThatIsLargerThanItsRoom() {
-        assertIsReadWithoutItsHome(new Press(withSoftCap(2_000)));
+    void whatIsPastAWaitingCallsRoomIsReadOnceItsHomeIsBack() {
+        Press press = new Press(withSoftCap(2_000));
+        readWithoutItsHome(press);
+        assertThat(press.read.size()).isBetween(1, 2 * PAGES - 1);
+
+        press.assertRead(2 * PAGES);
     }
 
-    private static void assertIsReadWithoutItsHome(Press press) {
+    @Test
+    void whatIsPastAWaitingCallsRoomFailsAsUnknownIfItsHomeIsAbandoned() {
+        Press press = new Press(withSoftCap(2_000));
+        readWithoutItsHome(press);
+        Map<Long, Outcome> kept = Map.copyOf(press.read);
+
+        press.script.rig.machines.getFirst().crash(Integer.MAX_VALUE);
+        abandonTheFirstKernel(press.script.rig);
+
+        assertThat(press.read).containsAllEntriesOf(kept).hasSizeGreaterThan(kept.size());
+        press.read.keySet().removeAll(kept.keySet());
+        assertThat(press.read.values()).containsOnly(Errors.outcomeLost());
+    }
+
+    private static void abandonTheFirstKernel(Rig rig) {
+        List<Machine> survivors = rig.machines.subList(1, rig.machines.size());
+        survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(0, false)));
+        rig.clock.runFor(1_000);
+        Surveyor surveyor = new Surveyor(Set.of(0));
+        survivors.forEach(
+                machine -> assertThat(surveyor.read(machine.id, machine.rows)).isTrue());
+        surveyor.finish(false)
+                .repairs()
+                .forEach((id, repairs) ->
+                        rig.machines.get(id).use(kernel -> kernel.repair(new Repair.Batch(0, 1, repairs, false))));
+        rig.clock.runFor(1_000);
+    }
+
+    private static void readWithoutItsHome(Press press) {
         Act.MakePromise dam = press.makeIn(press.script.vat("broker", 1));
         press.client.tell(dam.promise(), "follow 1000", press.promise(0));
         for (int link = 0; link < 2 * PAGES; link += 2) {
@@ -288,8 +327,6 @@ class StreamsTest {
         press.script.rig.network.freeze(0, 2, 20_000);
         press.client.resolve(dam, press.reader);
         press.script.rig.clock.runFor(10_000);
-
-        assertThat(press.read.size()).isEqualTo(2 * PAGES);
     }
 
     @Test

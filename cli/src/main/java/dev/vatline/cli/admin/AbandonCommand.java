@@ -193,7 +193,8 @@ public final class AbandonCommand implements Callable<Integer> {
 
         @Override
         public void pause(Duration time) {
-            System.err.println("Waiting for the moves that are under way.");
+            System.err.println(
+                    "Waiting for the moves that are under way, and for the links to the lost kernels to drain.");
             LockSupport.parkNanos(time.toNanos());
         }
 

@@ -28,7 +28,7 @@ public record LostFrames(
     /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {
-            keptAnswers.offer(peer, envelope.frame());
+            var _ = keptAnswers.offer(peer, envelope.frame());
             if (envelope.frame() instanceof Frame.Verdict verdict) {
                 end(verdict);
             } else if (isLeftToOperator(envelope.frame())) {
@@ -51,11 +51,18 @@ public record LostFrames(
         };
     }
 
-    /** Ends a frame whose target is nowhere. It is not a call, since {@link Relay} sends none that way. */
-    void end(Frame frame) {
-        if (outcomeForCaller(frame) instanceof Outcome.Failure failure) {
+    /** Takes a frame that was posted to an abandoned kernel. It is not a call, since {@link Relay} sends none that way. */
+    void takeReturned(Envelope envelope) {
+        if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {
             replies.fail(Reply.NONE, failure);
         }
+        if (!keptAnswers.offer(envelope.receiver(), envelope.frame())) {
+            end(envelope.frame());
+        }
+    }
+
+    /** Ends a frame whose target is nowhere. */
+    private void end(Frame frame) {
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
             case Frame.Unseen unseen

@@ -55,10 +55,12 @@ final class PathSurvey {
             return watcher.minor();
         }
 
+        boolean hasEscaped() {
+            return movedPromise != Names.NONE;
+        }
+
         Repair failure() {
-            return movedPromise == Names.NONE
-                    ? new Repair.Answer(holder, ticket())
-                    : new Repair.Tell(holder, movedPromise, ticket());
+            return hasEscaped() ? new Repair.Tell(holder, movedPromise, ticket()) : new Repair.Answer(holder, ticket());
         }
 
         long[] pack() {
@@ -71,7 +73,6 @@ final class PathSurvey {
     }
 
     private final Set<Integer> abandoned;
-    private final AnswerSurvey answers;
     private final PagedKeys places;
     private final PagedMap<Hop> forwarders;
     private final PagedKeys unresolved;
@@ -93,9 +94,8 @@ final class PathSurvey {
     /** The vats and sessions that watched from an abandoned kernel, for results that they kept. */
     private final Set<Long> callers = new HashSet<>();
 
-    PathSurvey(Set<Integer> abandoned, AnswerSurvey answers, Longs.Pages pages) {
+    PathSurvey(Set<Integer> abandoned, Longs.Pages pages) {
         this.abandoned = abandoned;
-        this.answers = answers;
         places = new PagedKeys(pages);
         forwarders = hops(pages);
         unresolved = new PagedKeys(pages);
@@ -222,6 +222,13 @@ final class PathSurvey {
         return places.contains(promise);
     }
 
+    /** Gives each result, with its vat's kernel, that a vat has taken along, that nothing will answer, and that has no place to ask again. */
+    void findUnanswered(BiConsumer<Key, Integer> found) {
+        waits.stream()
+                .filter(wait -> wait.hasEscaped() && !wait.path.exists() && !watchers.contains(wait.watcher))
+                .forEach(wait -> found.accept(wait.watcher, wait.kernel));
+    }
+
     /** Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on. */
     boolean finish(Map<Long, LinkSurvey.SeamState> seams, BiConsumer<Integer, Repair> found) {
         waits.stream().forEach(wait -> review(wait, found));
@@ -241,10 +248,9 @@ final class PathSurvey {
         if (wait.path.exists() && endOf(wait.path) == End.LOST_PLACE) {
             found.accept(wait.kernel, wait.failure());
         } else if (!watchers.contains(wait.watcher)) {
-            boolean hasEscaped = wait.movedPromise != Names.NONE;
-            if (hasEscaped && wait.path.exists()) {
+            if (wait.hasEscaped() && wait.path.exists()) {
                 found.accept(wait.kernel, new Repair.Rewatch(wait.holder, wait.movedPromise, wait.ticket()));
-            } else if (!hasEscaped || !answers.claim(wait.watcher, wait.kernel)) {
+            } else {
                 found.accept(wait.kernel, wait.failure());
             }
         }

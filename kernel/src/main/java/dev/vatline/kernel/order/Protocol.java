@@ -116,7 +116,7 @@ public final class Protocol {
         callIds = new CallIds(store);
         sending = new Sending(store.kernel(), this, relay);
         stepResults = new StepResults(store.kernel(), exports, places, clists);
-        keptAnswers = new KeptAnswers(store, links, abandonments);
+        keptAnswers = new KeptAnswers(store, links, abandonments, transit);
         lostFrames = new LostFrames(links, abandonments, transit, places, replies, keptAnswers);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);

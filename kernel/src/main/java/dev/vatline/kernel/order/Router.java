@@ -135,7 +135,7 @@ public final class Router {
     private boolean endReturned() {
         Envelope envelope = links.takeReturned();
         if (envelope != null) {
-            lostFrames.end(envelope.frame());
+            lostFrames.takeReturned(envelope);
         }
         return envelope != null;
     }

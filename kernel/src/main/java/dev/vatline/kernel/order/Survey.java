@@ -144,6 +144,9 @@ public final class Survey extends Tally {
     /** Whether a stand-in has yet to hear of a move. If a repair told it first, that word could come after the next move's. */
     private boolean hasLateArrivals;
 
+    /** The birth kernels that have yet to hear that a vat has left an abandoned kernel. Until then they must keep its answers. */
+    private final Set<Integer> misledKernels = new HashSet<>();
+
     /** Whether a frame that an abandoned kernel relayed has yet to reach its object. Its sender cannot tell. */
     private boolean hasLateRelays;
 
@@ -160,7 +163,7 @@ public final class Survey extends Tally {
         pins = new PagedRecords<>(pages, Pin::pack, Pin::unpack);
         this.abandoned = abandoned;
         answers = new AnswerSurvey(pages);
-        paths = new PathSurvey(abandoned, answers, pages);
+        paths = new PathSurvey(abandoned, pages);
         resolvers = new ResolverSurvey(pages);
         vats = new HomeSurvey(abandoned);
         homes = new PagedNumbers(pages);
@@ -212,7 +215,8 @@ public final class Survey extends Tally {
                 undecidedCalls.put(key.major(), id);
             }
         });
-        Space.KEPT_ANSWERS.forEach(rows, (key, _) -> answers.kept(id, key));
+        Space.KEPT_ANSWERS.forEach(
+                rows, (key, in) -> answers.kept(id, key, KeptAnswers.read(in).copies()));
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(rows, (key, in) -> {
@@ -243,6 +247,8 @@ public final class Survey extends Tally {
     public Findings finish(boolean renews) {
         links.underWay().forEach(this::underWay);
         vats.finish(this::add);
+        paths.findUnanswered(answers::awaited);
+        answers.finish(this::claim, this::add);
         routes.stream().forEach(this::redirect);
         ownedTickets
                 .names()
@@ -257,12 +263,14 @@ public final class Survey extends Tally {
         undecidedCalls.keySet().removeIf(verdicts::contains);
         undecidedCalls.forEach((place, id) -> add(id, new Repair.DropUndone(place)));
         resolvers.finish(this, links, paths, this::add);
-        boolean mustWait = weigh() || hasLateRelays || hasLostRelays || hasLateArrivals;
+        boolean mustWait = weigh() || hasLateRelays || hasLostRelays || hasLateArrivals || !misledKernels.isEmpty();
         mustWait |= paths.finish(links.seams(), this::add);
-        answers.finish(this::add);
         loose.stream().forEach(handle -> announce(handle.major(), (int) handle.minor()));
         for (int id : lastBatches.keySet()) {
             links.abandonedBy(id).forEach((gone, stage) -> {
+                if (stage == Stage.WAITING && misledKernels.contains(id)) {
+                    return;
+                }
                 if (stage == Stage.WAITING || (stage == Stage.RELAYS_LEFT && !hasLateRelays)) {
                     add(id, new Repair.GiveUp(gone, hasLateRelays));
                 }
@@ -469,8 +477,14 @@ public final class Survey extends Tally {
                 follow(kernel, Fence.of(envelope.position()));
                 follow(relayed.kernel(), Fence.of(relayed.position()));
             }
-            case MoveFrame.Signal signal ->
-                hasLateArrivals |= signal.step() == MoveFrame.Step.ARRIVED && vats.hasLostBirthKernel(signal.vat());
+            case MoveFrame.Signal signal
+            when signal.step() == MoveFrame.Step.ARRIVED -> {
+                if (vats.hasLostBirthKernel(signal.vat())) {
+                    hasLateArrivals = true;
+                } else if (abandoned.contains((int) signal.number())) {
+                    misledKernels.add(kernel);
+                }
+            }
             case MoveFrame _ -> {}
             case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
             case Frame.SpareWatch _,
@@ -481,6 +495,35 @@ public final class Survey extends Tally {
                     Frame.Stranded _,
                     Frame.Renew _ -> {}
         }
+    }
+
+    /** Counts a kept answer as on its way, unless a lost kernel has spent the weight of one of its references. */
+    private boolean claim(Key answer, List<Copy> copies) {
+        Map<Long, Long> weights = new TreeMap<>();
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfObject object
+                    && homes.containsKey(object.name())
+                    && !Names.isHost(object.name())) {
+                weights.merge(object.name(), object.weight(), Long::sum);
+            } else if (copy instanceof Copy.OfPromise promise && !isPlaceLost(promise)) {
+                weights.merge(promise.name(), 1L, Long::sum);
+            }
+        }
+        if (weights.entrySet().stream().anyMatch(it -> excessWeight(it.getKey()) + it.getValue() > 0)) {
+            return false;
+        }
+        carry(copies);
+        copies.stream().filter(Copy.OfPromise.class::isInstance).forEach(copy -> hold(copy.name(), 1));
+        paths.answer(answer.major(), answer.minor());
+        return true;
+    }
+
+    /** Whether a promise's home is lost, or the call that would have made its place. */
+    private boolean isPlaceLost(Copy.OfPromise promise) {
+        return !paths.willHavePlace(promise.name())
+                && (abandoned.contains(promise.home())
+                        || Arrays.stream(promise.fence())
+                                .anyMatch(position -> links.isLostOrStranded(promise.home(), position)));
     }
 
     /** A promise's copy is counted by its ticket, which it has only once its frame has passed. */

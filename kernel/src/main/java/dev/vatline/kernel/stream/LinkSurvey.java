@@ -57,6 +57,17 @@ public final class LinkSurvey {
         parked = lists.get();
     }
 
+    /** Whether a kernel's rows still have frames for a kernel that it has abandoned. */
+    public static boolean isDraining(Rows rows) {
+        List<Boolean> found = new ArrayList<>();
+        Space.LINKS.forEach(rows, (key, in) -> {
+            Outbox.Marks marks = Outbox.Marks.read(in);
+            found.add(marks.acknowledged() < marks.sent()
+                    && rows.get(Key.toBytes(Space.ABANDONED, key.major(), 0)) != null);
+        });
+        return found.contains(true);
+    }
+
     public void read(int kernel, Rows rows) {
         Map<Integer, Abandonments.Stage> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
         Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.choice(Abandonments.Stage.values())));

@@ -134,7 +134,7 @@ public final class Salvage {
         }
     }
 
-    /** Has new moves wait, and surveys once those under way have ended. */
+    /** Has new moves wait, and surveys once those under way have ended and the links to the lost kernels are drained. */
     private Survey.Findings surveyAtRest(boolean renews, SurveyPages pages) {
         for (int pauses = 1; pauses <= MOST_PAUSES; pauses++) {
             reachAll(true);

@@ -4,6 +4,7 @@ import dev.vatline.kernel.Surveyor;
 import dev.vatline.kernel.examine.PagedList;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
+import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.peer.Records;
 import java.util.HashMap;
@@ -13,12 +14,12 @@ import java.util.Set;
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. Those and the survey overflow to temporary files. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
-    /** Ends a survey that has met a move. A later one may succeed. */
+    /** Ends a survey that has met a move, or frames that are being drained. A later one may succeed. */
     static final class InTransit extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        InTransit(int kernel) {
-            super("a vat is moving to or from kernel " + kernel);
+        InTransit(String message) {
+            super(message);
         }
     }
 
@@ -51,7 +52,10 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     @Override
     public void finish(int kernel) {
         if (Surveyor.isInTransit(rows(kernel))) {
-            throw new InTransit(kernel);
+            throw new InTransit("a vat is moving to or from kernel " + kernel);
+        }
+        if (LinkSurvey.isDraining(rows(kernel))) {
+            throw new InTransit("kernel " + kernel + " is still going through what it had for the abandoned kernels");
         }
         if (!surveyor.read(kernel, rows(kernel))) {
             throw new BackupException("kernel " + kernel + " has not abandoned the same kernels as the others");

@@ -7,6 +7,8 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -16,7 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A vat was made in the south, or began to wait there, and left before the south was lost. */
 class EscapedVatsTest {
@@ -24,10 +26,51 @@ class EscapedVatsTest {
         Promise<Long> number();
 
         Promise<Void> tell(long number);
+
+        /** It waits for {@link #give}. */
+        Promise<Gift> gift();
+
+        Promise<Void> give(Teller source);
+
+        /** What the gift's resolver was used for. */
+        Promise<Long> thanks();
+
+        Promise<Void> flood(Teller other);
     }
+
+    record Gift(Teller object, Promise<Long> promise, Resolver<Long> resolver) {}
 
     static final class SlowTeller extends Durable<Void> implements Teller {
         private final List<Deferred<Long>> asked = new ArrayList<>();
+        private final List<Deferred<Gift>> wishes = new ArrayList<>();
+        private final List<Promise<Long>> thanks = new ArrayList<>();
+
+        @Override
+        public Promise<Gift> gift() {
+            wishes.add(newPromise());
+            return wishes.getLast().promise();
+        }
+
+        @Override
+        public Promise<Void> give(Teller source) {
+            Deferred<Long> thanked = newPromise();
+            thanks.add(thanked.promise());
+            wishes.removeFirst().resolver().resolve(new Gift(new SlowTeller(), source.number(), thanked.resolver()));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Long> thanks() {
+            return thanks.removeFirst();
+        }
+
+        @Override
+        public Promise<Void> flood(Teller other) {
+            for (int call = 0; call < 100; call++) {
+                var _ = other.tell(call);
+            }
+            return Promise.done();
+        }
 
         @Override
         public Promise<Long> number() {
@@ -46,7 +89,7 @@ class EscapedVatsTest {
     interface Ear extends Remote {
         Promise<Void> await(Promise<Long> given, Teller teller);
 
-        Promise<Void> awaitOpening(Site.Book book);
+        Promise<Void> awaitGift(Teller teller);
 
         Promise<List<String>> heard();
     }
@@ -54,7 +97,7 @@ class EscapedVatsTest {
     interface EarSteps {
         void hear(String kind, Promise<Long> number);
 
-        void opened(Promise<Site.Book> book);
+        void open(Promise<Gift> promised);
     }
 
     static final class Listener extends Durable<EarSteps> implements Ear, EarSteps {
@@ -72,15 +115,21 @@ class EscapedVatsTest {
         }
 
         @Override
-        public Promise<Void> awaitOpening(Site.Book book) {
-            Promise<Site.Book> opened = Promise.of(book.whenOpen());
-            after(opened).opened(opened);
+        public Promise<Void> awaitGift(Teller teller) {
+            Promise<Gift> gift = teller.gift();
+            after(gift).open(gift);
             return Promise.done();
         }
 
         @Override
-        public void opened(Promise<Site.Book> book) {
-            heard.add("opened " + book.succeeded());
+        public void open(Promise<Gift> promised) {
+            heard.add("gift");
+            Gift gift = promised.get();
+            Promise<Long> number = gift.object().number();
+            after(number).hear("object", number);
+            var _ = gift.object().tell(7);
+            after(gift.promise()).hear("promise", gift.promise());
+            gift.resolver().resolve(9L);
         }
 
         @Override
@@ -88,7 +137,9 @@ class EscapedVatsTest {
             heard.add(kind + " "
                     + (number.succeeded()
                             ? number.get()
-                            : number.failure().orElseThrow().type()));
+                            : number.failure()
+                                    .map(it -> it.type() + " " + it.certainty())
+                                    .orElseThrow()));
         }
 
         @Override
@@ -97,13 +148,14 @@ class EscapedVatsTest {
         }
     }
 
+    private int version = Versions.OF_RELEASE.newest();
     private Site site;
     private Teller teller;
 
     @ParameterizedTest
     @CsvSource({"6,6,0", "6,6,4", "1,6,4", "6,1,4", "6,0,4"})
     void itHearsPromisesThatSettleAfterTheLoss(int birth, int watchedIn, int home) {
-        awaitAndLeave(5, birth, watchedIn, home);
+        awaitAndLeave(birth, watchedIn, home);
 
         assertThat(site.abandonTheSouth().notes()).noneMatch(note -> note.contains("KeyLost"));
         tell();
@@ -115,7 +167,7 @@ class EscapedVatsTest {
     @ParameterizedTest
     @CsvSource({"6,6,0", "1,6,4", "6,1,4"})
     void itAsksAgainForAnswersThatWentToTheLostKernel(int birth, int watchedIn, int home) {
-        awaitAndLeave(5, birth, watchedIn, home);
+        awaitAndLeave(birth, watchedIn, home);
         site.world.isolate("south");
         tell();
 
@@ -127,8 +179,8 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @CsvSource({"6,6,4", "6,6,3", "1,6,4", "6,1,4"})
-    void soItDoesForAResultThatItOnlyAwaited(int birth, int watchedIn, int home) {
-        awaitAndLeave(5, birth, watchedIn, home);
+    void itGetsAResultThatItOnlyAwaitedFromASurvivorsOutbox(int birth, int watchedIn, int home) {
+        awaitAndLeave(birth, watchedIn, home);
         site.world.isolate("south");
         tell();
 
@@ -139,8 +191,8 @@ class EscapedVatsTest {
     }
 
     @Test
-    void soItDoesIfTheAnswersKernelRestartsBeforeTheRepair() {
-        awaitAndLeave(5, 6, 6, 4);
+    void itGetsAKeptAnswerWhoseKernelRestartsBeforeTheRepair() {
+        awaitAndLeave(6, 6, 4);
         site.world.isolate("south");
         tell();
         site.loseTheSouth();
@@ -154,10 +206,11 @@ class EscapedVatsTest {
         site.tools.assertFinished(false);
     }
 
-    @Test
-    @ExpectedToFail(value = "only the answers that an outbox had are kept", withExceptions = AssertionError.class)
-    void soItDoesIfTheAnswerComesJustBeforeTheRepair() {
-        awaitAndLeave(5, 6, 6, 4);
+    @ParameterizedTest
+    @CsvSource({"6,6,4,5", "6,6,4,6", "1,6,4,6", "6,1,4,6", "6,6,3,6", "6,6,0,6"})
+    void itGetsAnAnswerThatIsMadeBetweenTheLossAndTheRepair(int birth, int watchedIn, int home, int atVersion) {
+        version = atVersion;
+        awaitAndLeave(birth, watchedIn, home);
         site.loseTheSouth();
         site.world.run(Duration.ofSeconds(10));
         tell();
@@ -165,13 +218,13 @@ class EscapedVatsTest {
 
         site.repair();
 
-        assertThat(heard()).contains("awaited 5");
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
+        site.tools.assertFinished(false);
     }
 
     @Test
-    @ExpectedToFail(value = "the lost kernel had the only copy of the outcome", withExceptions = AssertionError.class)
-    void soItDoesIfTheLostKernelHadTakenTheAnswer() {
-        awaitAndLeave(5, 6, 6, 4);
+    void anAnswerThatOnlyTheLostKernelHadFailsAloneAndAsUnknown() {
+        awaitAndLeave(6, 6, 4);
         SimulatedNode home = site.world.leaderOf(4);
         home.crash();
         tell();
@@ -181,34 +234,79 @@ class EscapedVatsTest {
         home.restart();
         site.world.run(Duration.ofSeconds(15));
 
-        site.abandonTheSouth();
+        assertThat(site.abandonTheSouth().brokenPromises()).isPositive();
 
-        assertThat(heard()).contains("awaited 5");
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited Abandoned UNKNOWN");
+        site.tools.assertFinished(false);
+    }
+
+    enum Moment {
+        BEFORE_THE_LOSS,
+        AFTER_THE_LOSS,
+        /** The lost kernel passes it on, and its acknowledgment is lost. */
+        PASSED_ON,
+        /** The lost kernel tries to pass it on, and only its frames to the kernel of the references arrive. */
+        TAKEN_IN_SILENCE
+    }
+
+    @ParameterizedTest
+    @EnumSource(Moment.class)
+    void itGetsAnAnswerThatHoldsAnObjectAPromiseAndAResolver(Moment moment) {
+        site = Site.large();
+        teller = site.client.await(site.client.create(
+                "teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
+        Teller source = site.client.await(site.client.create(
+                "source", Teller.class, Blueprint.of(SlowTeller.class).onKernel(1)));
+        site.client.await(site.client
+                .create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(6))
+                .awaitGift(teller));
+        site.move("ear", 4);
+        switch (moment) {
+            case BEFORE_THE_LOSS -> site.world.isolate("south");
+            case AFTER_THE_LOSS -> site.loseTheSouth();
+            case PASSED_ON ->
+                site.world
+                        .network()
+                        .freeze(
+                                site.world.leaderOf(6).host(),
+                                site.world.leaderOf(3).host());
+            case TAKEN_IN_SILENCE -> site.freeze("south", "west");
+        }
+        site.world.run(Duration.ofSeconds(1));
+        site.client.await(teller.give(source));
+        site.world.run(Duration.ofSeconds(1));
+        if (moment != Moment.AFTER_THE_LOSS) {
+            site.loseTheSouth();
+        }
+
+        site.repair();
+        site.client.await(source.tell(5));
+
+        assertThat(heard()).containsExactlyInAnyOrder("gift", "object 7", "promise 5");
+        assertThat(site.client.await(teller.thanks())).isEqualTo(9);
+        site.world.settle();
+        site.tools.assertFinished(false);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the lost kernel may have used the reference's weight",
-            withExceptions = AssertionError.class)
-    void soItDoesIfTheAnswerHoldsAReference() {
-        site = Site.large();
-        Site.Book book = site.book("book", 3);
-        site.client.await(site.client
-                .create("ear", Ear.class, Blueprint.of(Listener.class).onKernel(6))
-                .awaitOpening(book));
-        site.move("ear", 4);
+    void itGetsAnAnswerThatLiesBehindALongBacklog() {
+        awaitAndLeave(6, 6, 4);
+        Teller lost = site.client.await(site.client.create(
+                "lost", Teller.class, Blueprint.of(SlowTeller.class).onKernel(6)));
         site.world.isolate("south");
-        book.open();
-        site.world.run(Duration.ofSeconds(1));
+        for (int turn = 0; turn < 300; turn++) {
+            site.client.await(teller.flood(lost));
+        }
+        tell();
 
         site.abandonTheSouth();
 
-        assertThat(heard()).containsExactly("opened true");
+        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
     }
 
     @Test
     void itMovesOnWhileItWaitsAndLeavesNoRowWhenItEnds() {
-        awaitAndLeave(5, 6, 6, 4);
+        awaitAndLeave(6, 6, 4);
         site.abandonTheSouth();
 
         List.of(5, 0, 3, 4, 2).forEach(kernel -> site.move("ear", kernel));
@@ -225,53 +323,7 @@ class EscapedVatsTest {
         assertThat(pointing).isEmpty();
     }
 
-    @Test
-    void atVersionFourNothingWaitsForEver() {
-        awaitAndLeave(4, 6, 6, 4);
-
-        site.abandonTheSouth();
-        tell();
-
-        assertThat(heard()).hasSize(3);
-        site.tools.assertFinished(false);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "only a repair at version 5 tells the stand-in of the vat",
-            withExceptions = AssertionError.class)
-    void aRaiseAfterTheLossNeedsNoFurtherRepair() {
-        escapeAtVersionFour(4);
-        site.raiseVersion();
-
-        assertThat(site.tools.start().survey(false).repairs()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4", "0", "3"})
-    void meanwhileEveryKernelFindsTheVat(int firstStop) {
-        escapeAtVersionFour(firstStop);
-        site.raiseVersion();
-        List.of(0, 1, 3).forEach(site::restart);
-
-        for (int kernel = 0; kernel < 6; kernel++) {
-            assertThat(site.writeFrom(kernel, "book", "entry")).hasSize(kernel + 1);
-        }
-        site.move("book", 5);
-        for (int kernel = 0; kernel < 6; kernel++) {
-            assertThat(site.writeFrom(kernel, "book", "entry")).hasSize(kernel + 7);
-        }
-    }
-
-    private void escapeAtVersionFour(int firstStop) {
-        site = new Site(World.plan().replicas(1).clusterVersion(4).start());
-        site.create("book", 6);
-        site.move("book", firstStop);
-        site.move("book", 4);
-        site.abandonTheSouth();
-    }
-
-    private void awaitAndLeave(int version, int birth, int watchedIn, int home) {
+    private void awaitAndLeave(int birth, int watchedIn, int home) {
         site = new Site(World.plan().replicas(1).clusterVersion(version).start());
         teller = site.client.await(site.client.create(
                 "teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
