@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * at cluster version 5, for the way back to that release, and no program can read them in this one.
  */
 public final class RemovedValues {
-    private final Map<Object, List<Unknown>> byRecord = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, List<Unknown>> byRecord = new IdentityHashMap<>();
 
     /** The program made any other. */
     private final Set<Object> read = Collections.newSetFromMap(new IdentityHashMap<>());

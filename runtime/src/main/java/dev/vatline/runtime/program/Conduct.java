@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,8 +39,13 @@ public final class Conduct {
      *
      * @param constructed what a constructor gives a value that an old object does not get by itself
      * @param work of each constructor, by its descriptor
+     * @param fingerprint of all the code that its constructors and migrations can reach
      */
-    record OfClass(Set<String> constructed, Map<String, Map<Start, Long>> work, List<OfMigration> migrations) {}
+    record OfClass(
+            Set<String> constructed,
+            Map<String, Map<Start, Long>> work,
+            List<OfMigration> migrations,
+            String fingerprint) {}
 
     /** @param given what it is sure to assign or fill */
     record OfMigration(Set<String> given, Map<Start, Long> work) {}
@@ -70,7 +76,12 @@ public final class Conduct {
         SchemaBuilder builder = new SchemaBuilder(code, types);
         for (ObjectType type : types) {
             builder.addClass(type);
-            conduct.addClass(type, code, new StartedWork(code, types, type.type()), builder.needsConstructor(type));
+            conduct.addClass(
+                    type,
+                    code,
+                    new StartedWork(code, types, type.type()),
+                    new StartingCode(code, jar.libraries(), type.type()),
+                    builder.needsConstructor(type));
         }
         builder.records().forEach((record, paths) -> conduct.addRecord(record, paths, code));
         types.stream()
@@ -81,7 +92,13 @@ public final class Conduct {
         return conduct;
     }
 
-    private void addClass(ObjectType type, CodeReach code, StartedWork work, Predicate<Field> needsConstructor) {
+    private void addClass(
+            ObjectType type,
+            CodeReach code,
+            StartedWork started,
+            StartingCode starting,
+            Predicate<Field> needsConstructor) {
+        Function<Method, Map<Start, Long>> work = root -> started.of(root, starting.fingerprint(List.of(root)));
         Map<String, Field> fields = new TreeMap<>();
         type.slots().forEach((name, slot) -> fields.put(Schema.fieldPath("", name), slot.field()));
         type.tables().forEach((name, table) -> fields.put(Schema.tablePath("", name), table.field()));
@@ -98,15 +115,19 @@ public final class Conduct {
         List<OfMigration> migrations = type.migrations().stream()
                 .map(each -> new OfMigration(
                         select(fields, FieldEffects.givenBy(each, code, type.type())),
-                        work.of(Method.of(each.method()))))
+                        work.apply(Method.of(each.method()))))
                 .toList();
         List<Method> constructors = code.methodsOf(SourceLines.nameOf(type.type()), ConstantDescs.INIT_NAME::equals);
+        List<Method> roots = Stream.concat(
+                        constructors.stream(), type.migrations().stream().map(each -> Method.of(each.method())))
+                .toList();
         classes.put(
                 type.savedName(),
                 new OfClass(
                         constructed,
-                        constructors.stream().collect(Collectors.toMap(Method::descriptor, work::of)),
-                        migrations));
+                        constructors.stream().collect(Collectors.toMap(Method::descriptor, work)),
+                        migrations,
+                        starting.fingerprint(roots)));
     }
 
     private void addRecord(RecordShape record, List<String> paths, CodeReach code) {

@@ -64,7 +64,7 @@ public final class ConductCheck {
     }
 
     private void checkClass(String type, OfClass next) {
-        OfClass last = before.classes.getOrDefault(type, new OfClass(Set.of(), Map.of("", Map.of()), List.of()));
+        OfClass last = before.classes.getOrDefault(type, new OfClass(Set.of(), Map.of("", Map.of()), List.of(), ""));
         for (int form = 1; form <= next.migrations().size() + 1 && saved(Schema.formPath(type, form)) != null; form++) {
             for (String field : next.constructed()) {
                 checkField(type, form, field, last, next);
@@ -124,13 +124,20 @@ public final class ConductCheck {
                             .ifPresent(unstarted::addAll);
         });
         for (String what : unstarted) {
+            boolean isCounted = next.work().values().stream()
+                    .flatMap(work -> work.keySet().stream())
+                    .noneMatch(
+                            start -> start.what().equals(what) && !start.guard().isEmpty());
+            String problem = isCounted
+                    ? " now starts " + what + " where it may not have before, and does not run for old objects:"
+                            + " add a @Migration, and in the one from each form start just what is new, on every path"
+                    : " starts " + what + " in a loop or a branch, and code that it can reach has changed."
+                            + " It does not run for old objects: start any new work in a @Migration";
             refuse(
                     type,
                     Claim.CONSTRUCTOR,
-                    type,
-                    "the constructor of " + type + " now starts " + what
-                            + " where it may not have before, and does not run for old objects: add a @Migration, and in the one from each form"
-                            + " start just what is new, on every path; if old objects then have all the work that they need");
+                    type + "@" + next.fingerprint(),
+                    "the constructor of " + type + problem + "; if old objects then have all the work that they need");
         }
     }
 

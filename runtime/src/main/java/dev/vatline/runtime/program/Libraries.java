@@ -6,11 +6,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a program's jar has besides its own classes: the classes of the jars inside it, and everyone's resources. */
 final class Libraries {
+    private static final Pattern NO_CONTENT = Pattern.compile("META-INF/(MANIFEST\\.MF|maven/.*)|.*/|.*\\.class");
+
     private final Map<String, byte[]> classes = new HashMap<>();
     private final Map<String, List<byte[]>> resources = new HashMap<>();
 
@@ -42,6 +47,18 @@ final class Libraries {
         return classes.entrySet().stream()
                 .filter(each -> AllowList.packageOf(each.getKey()).equals(packageName))
                 .map(each -> ClassFile.of().parse(each.getValue()));
+    }
+
+    /** Differs between jars if a class or a resource does, apart from the program's own classes and what a build notes of itself. */
+    String fingerprint(Predicate<String> isOwnClass) {
+        Stream<String> ofClasses = classes.entrySet().stream()
+                .filter(each -> !isOwnClass.test(each.getKey()))
+                .map(each -> each.getKey() + " " + Jar.digest(each.getValue()));
+        Stream<String> ofResources = resources.entrySet().stream()
+                .filter(each -> !NO_CONTENT.matcher(each.getKey()).matches())
+                .map(each -> each.getKey() + " "
+                        + each.getValue().stream().map(Jar::digest).toList());
+        return Stream.concat(ofClasses, ofResources).sorted().collect(Collectors.joining("\n"));
     }
 
     Stream<byte[]> resourcesUnder(String folder) {

@@ -139,7 +139,7 @@ final class RecordCode {
         if (!isLeft && risks.contains(Risk.CHOOSES)) {
             risks.add(Risk.VARIES);
         }
-        return new Absence(risks, isLeft ? "" : Slice.ofAssignments(code, constructor, slot, reader.field));
+        return new Absence(risks, isLeft ? "" : Assignments.fingerprint(code, constructor, slot, reader.field));
     }
 
     static boolean asks(Migrator migration, CodeReach code) {

@@ -15,7 +15,7 @@ public record Vouches(List<String> words) {
     public enum Claim {
         /** Each parameter of a method means what the one in its place did. */
         PARAMETERS,
-        /** A class's existing objects do not need what its constructor newly starts. */
+        /** A class's existing objects do not need what its constructor newly starts. It holds for one fingerprint of that code. */
         CONSTRUCTOR,
         /** Existing objects may start with zero, null or nothing in a new field or table. */
         EMPTY,

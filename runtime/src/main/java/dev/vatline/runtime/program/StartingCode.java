@@ -1,0 +1,182 @@
+package dev.vatline.runtime.program;
+
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.vatline.runtime.bytecode.OwnCode;
+import dev.vatline.runtime.program.CodeReach.Method;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.SwitchCase;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All the code that a class's constructors or migrations can reach. Any of it may decide how often their loops and branches run, so
+ * nothing is left out but the first values of fields that none of it reads.
+ */
+final class StartingCode {
+    private static final int FINGERPRINT_CHARS = 12;
+
+    /** The JDK's ways to a jar's resources. */
+    private static final Pattern FINDS_RESOURCES =
+            Pattern.compile("java/.*\\.(get(System)?Resource.*|resources|getBundle)|java/util/ServiceLoader\\..*");
+
+    private final CodeReach code;
+    private final Libraries libraries;
+    private final Class<?> type;
+
+    StartingCode(CodeReach code, Libraries libraries, Class<?> type) {
+        this.code = code;
+        this.libraries = libraries;
+        this.type = type;
+    }
+
+    /** Differs between versions if that code does. If it calls a library or asks for a resource, all of those count too. */
+    String fingerprint(List<Method> roots) {
+        Set<String> read = reach(roots, code::instructions).stream()
+                .flatMap(method -> code.instructions(method).stream())
+                .flatMap(each -> each instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD
+                        ? Stream.of(access.name().stringValue())
+                        : Stream.empty())
+                .collect(Collectors.toSet());
+        StringBuilder words = new StringBuilder();
+        boolean leavesTheCode = false;
+        for (Method method : reach(roots, each -> instructionsAt(keptPlaces(each, read), each))) {
+            Flow flow = code.flowOf(method);
+            for (int place : keptPlaces(method, read)) {
+                words.append(describe(flow.at(place)));
+                Stream.concat(flow.successors(place).stream(), flow.handlers(place).stream())
+                        .forEach(next -> words.append(' ').append(next - place));
+                words.append('\n');
+                leavesTheCode |= leavesTheCode(flow.at(place));
+            }
+        }
+        words.append(leavesTheCode ? libraries.fingerprint(code::has) : "");
+        return Jar.digest(words.toString().getBytes(StandardCharsets.UTF_8)).substring(0, FINGERPRINT_CHARS);
+    }
+
+    /** A static block can fill a constant after its assignment, so reading one reaches all of its class's. */
+    private List<Method> reach(List<Method> roots, Function<Method, List<Instruction>> instructions) {
+        List<Method> reached = new ArrayList<>(roots);
+        Set<Method> seen = new HashSet<>(roots);
+        for (int i = 0; i < reached.size(); i++) {
+            code.calledBy(instructions.apply(reached.get(i)), reached.get(i), type).stream()
+                    .map(callee -> callee.isConstant() ? Method.staticBlocks(callee.owner()) : callee)
+                    .filter(seen::add)
+                    .forEach(reached::add);
+        }
+        return reached;
+    }
+
+    private List<Integer> keptPlaces(Method method, Set<String> read) {
+        boolean makesAnObject = method.name().equals(INIT_NAME) && code.isDurable(method.owner());
+        List<Integer> kept = new ArrayList<>();
+        int place = 0;
+        for (List<Instruction> statement : code.flowOf(method).statements()) {
+            boolean isKept = !makesAnObject || !onlySetsAnUnreadField(statement, method, read);
+            for (int end = place + statement.size(); place < end; place++) {
+                if (isKept) {
+                    kept.add(place);
+                }
+            }
+        }
+        return kept;
+    }
+
+    private List<Instruction> instructionsAt(List<Integer> places, Method method) {
+        return places.stream().map(code.flowOf(method)::at).toList();
+    }
+
+    /** It can change nothing else if it runs none of the program's code, and is handed no object that anything else has. */
+    private boolean onlySetsAnUnreadField(List<Instruction> statement, Method method, Set<String> read) {
+        if (!(statement.getLast() instanceof FieldInstruction set)
+                || set.opcode() != Opcode.PUTFIELD
+                || read.contains(set.name().stringValue())) {
+            return false;
+        }
+        List<Instruction> value = statement.subList(0, statement.size() - 1);
+        boolean isOneVariable = value.size() == 2 && value.stream().allMatch(LoadInstruction.class::isInstance);
+        return isOneVariable
+                || (code.calledBy(value, method, type).stream().allMatch(Method::isConstant)
+                        && value.stream().noneMatch(StartingCode::touchesOtherState));
+    }
+
+    private static boolean touchesOtherState(Instruction instruction) {
+        return switch (instruction) {
+            case LoadInstruction load -> load.slot() > 0;
+            case FieldInstruction access -> access.opcode() != Opcode.GETSTATIC;
+            case StoreInstruction _, IncrementInstruction _ -> true;
+            default -> false;
+        };
+    }
+
+    private boolean leavesTheCode(Instruction instruction) {
+        return instruction instanceof FieldInstruction access
+                ? isOfALibrary(access.owner().asInternalName())
+                : OwnCode.called(instruction)
+                        .anyMatch(callee -> isOfALibrary(callee.owner())
+                                || FINDS_RESOURCES
+                                        .matcher(callee.owner() + "." + callee.name())
+                                        .matches());
+    }
+
+    /** A program's class may inherit a library's members. */
+    private boolean isOfALibrary(String name) {
+        return libraries.has(code.has(name) ? code.parentOutside(name) : name);
+    }
+
+    /** It leaves out what a compiler may choose, such as an instruction's width or a lambda's number. */
+    private static String describe(Instruction instruction) {
+        return switch (instruction) {
+            case ConstantInstruction constant -> describe(constant.constantValue());
+            case InvokeInstruction call -> call.owner().asInternalName() + "." + call.name() + call.type();
+            case FieldInstruction access -> access.opcode() + access.owner().asInternalName() + "." + access.name();
+            case InvokeDynamicInstruction dynamic ->
+                dynamic.name()
+                        + dynamic.bootstrapArgs().stream()
+                                .map(StartingCode::describe)
+                                .collect(Collectors.joining(","));
+            case NewObjectInstruction made -> "new " + made.className().asInternalName();
+            case TypeCheckInstruction check -> check.opcode() + check.type().asInternalName();
+            case LoadInstruction load -> "load " + load.slot();
+            case StoreInstruction store -> "store " + store.slot();
+            case IncrementInstruction increment -> "add " + increment.constant() + " to " + increment.slot();
+            case TableSwitchInstruction choice -> describe(choice.cases());
+            case LookupSwitchInstruction choice -> describe(choice.cases());
+            default -> instruction.opcode().name();
+        };
+    }
+
+    private static String describe(ConstantDesc constant) {
+        if (constant instanceof DirectMethodHandleDesc method) {
+            return method.methodName().startsWith("lambda$")
+                    ? "lambda"
+                    : method.owner().descriptorString() + method.methodName();
+        }
+        return constant.getClass().getSimpleName() + " " + constant;
+    }
+
+    private static String describe(List<SwitchCase> cases) {
+        return cases.stream().map(SwitchCase::caseValue).toList().toString();
+    }
+}
