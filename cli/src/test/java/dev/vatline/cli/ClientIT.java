@@ -203,6 +203,42 @@ class ClientIT {
     }
 
     @Test
+    void closeOnAnInterruptedThreadSavesItsSendsAndKeepsTheInterrupt() {
+        String name = "counter-" + (vats - 1);
+        client.await(counter);
+        Client leaver = Client.connect(cluster.clientOptions("eu"));
+        var _ = leaver.lookup(name, Counter.class).increment(PAYLOAD);
+        Thread.currentThread().interrupt();
+
+        leaver.close();
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(leaver.ended()).isDone();
+    }
+
+    @Test
+    void aLaterCallbackDoesNotPassOneThatWaitsInOnce() {
+        Counter known = client.await(counter);
+        var payee = new CompletableFuture<Counter>();
+        Counter promised = client.promise(payee).as(Counter.class);
+        var first = client.newPromise(Long.class);
+        var second = client.newPromise(Long.class);
+        var keyed =
+                client.future(first.promise()).thenApply(_ -> client.once("key", () -> promised.increment(PAYLOAD)));
+        var plain = client.future(second.promise()).thenApply(_ -> known.increment(PAYLOAD));
+        first.resolver().resolve(1L);
+        second.resolver().resolve(2L);
+        client.await(second.promise());
+        client.await(known.sibling());
+        assertThat(plain).isNotDone();
+
+        payee.complete(known);
+
+        assertThat(List.of(client.await(keyed.join()), client.await(plain.join())))
+                .containsExactly(1L, 2L);
+    }
+
+    @Test
     void aWrongTokenIsRefusedWithTheReason() {
         assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken("wrong")))
                 .isInstanceOf(Failure.class)

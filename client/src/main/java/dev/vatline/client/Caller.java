@@ -30,13 +30,8 @@ final class Caller {
     /** Whether it is sending a worker's exchange that reports nothing. */
     boolean isHeartbeat;
 
-    /** How often it has asked whether its requests were saved, and been told. The loop owns these. */
-    long barriersAsked;
-
-    long barriersPassed;
-
-    /** For each of those questions, by its number: the first refusal among the requests since the one before. */
-    final Map<Long, Outcome.Failure> refusals = new HashMap<>();
+    /** The first refusal among its requests since it last asked whether they were saved. The loop owns this and the next. */
+    Outcome.@Nullable Failure refusal;
 
     /** Whether one of those had no result to fail. */
     boolean hasLostSend;

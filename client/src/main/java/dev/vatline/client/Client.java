@@ -346,7 +346,8 @@ public final class Client implements Directory, AutoCloseable {
     }
 
     /**
-     * Waits until everything sent is saved, and then releases all that this client holds. It does not wait for results.
+     * Waits until everything sent is saved, and then releases all that this client holds. It does not wait for results,
+     * and an interrupt does not cut it short.
      *
      * @throws Failure the first time, if a send is not known to be saved: its {@linkplain ClientOptions#patience patience}
      *     ran out, the session ended first, or a send with no result was refused and {@link #saved} has not said so

@@ -29,6 +29,11 @@ record Environment(Loop loop, Dialer dialer, RandomGenerator random, Threads thr
         /** As {@link #block}, but later callbacks wait too. This is for overload, which must not reorder what they send. */
         void stall(CompletableFuture<?> done);
 
+        /** As {@link #block}, but an interrupt neither ends the wait nor is lost. */
+        default void blockUninterruptibly(CompletableFuture<?> done) {
+            block(done);
+        }
+
         /** Whether the current caller can be made to wait for room to send. */
         boolean mayPace();
 

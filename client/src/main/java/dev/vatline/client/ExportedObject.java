@@ -1,6 +1,7 @@
 package dev.vatline.client;
 
 import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
 import dev.vatline.values.RemoteType;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,12 @@ final class ExportedObject {
     /** Keeps its handle for as long as the client runs. */
     void publish(Held held) {
         published = held;
+    }
+
+    /** Whether it has a lasting name now, and an earlier fingerprint, which a retry would have to match, counted it without one. */
+    boolean wasCountedUnpublished(LastingIdentities<Long> counted) {
+        Target present = target;
+        return lastingName != Names.NONE && present != null && counted.has(present.object());
     }
 
     boolean isPublished() {

@@ -204,7 +204,7 @@ final class Fingerprinter {
             // Another attempt may have had the lane from a vat, and so not have known its names.
             isExact = false;
         } else if (outcome == null) {
-            isExact &= !mayBeLane(held);
+            isExact &= !mayBeLane(held) && (held.export == null || !held.export.wasCountedUnpublished(identities));
             hasGivenObjects |= isGiven(held);
             long name = Names.isPromise(held.name()) ? held.claim.kernelName : held.name();
             sum += Fingerprint.term(place, held.export == null ? name : held.export.lastingName);

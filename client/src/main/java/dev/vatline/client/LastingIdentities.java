@@ -35,6 +35,10 @@ final class LastingIdentities<T> {
     private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
     private final Map<Reference<?>, T> identities = new HashMap<>();
 
+    synchronized boolean has(Object object) {
+        return identities.containsKey(new Key(object, collected));
+    }
+
     /** The identity that an object was first offered. */
     synchronized T of(Object object, T offered) {
         for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {

@@ -77,7 +77,9 @@ final class Lifecycle {
         session.onLoop(this::giveUpLater);
         var _ = (fromExportedMethod ? CompletableFuture.completedFuture(null) : running)
                 .thenRun(() -> session.onLoop(session::leave));
-        environment.threads().block(gone);
+        // Its patience bounds this. A program that is being shut down is often interrupted, and must still save its
+        // sends.
+        environment.threads().blockUninterruptibly(gone);
         if (isClosed.getAndSet(true)) {
             return;
         }

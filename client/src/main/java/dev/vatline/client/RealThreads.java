@@ -74,6 +74,11 @@ final class RealThreads implements Environment.Threads {
         }
     }
 
+    @Override
+    public void blockUninterruptibly(CompletableFuture<?> done) {
+        var _ = done.exceptionally(_ -> null).join();
+    }
+
     /** Later callbacks go ahead of one that waits for a future, and not of one that waits for a latch. */
     @Override
     public void stall(CompletableFuture<?> done) {

@@ -20,18 +20,10 @@ final class RefusedRequests {
         return new Caller(lostSends.get());
     }
 
-    /** Takes all work in the order of its submission. A request can be refused while an earlier barrier still waits. */
-    static void number(Work work) {
-        if (work instanceof Draft draft) {
-            draft.barrier = draft.caller.barriersAsked;
-        } else if (work instanceof Work.Barrier barrier) {
-            barrier.caller().barriersAsked++;
-        }
-    }
-
+    /** Refusals and {@linkplain #take questions} must come in the order in which their work was submitted. */
     void add(Draft draft, Outcome.Failure failure) {
         Caller caller = draft.caller;
-        caller.refusals.putIfAbsent(Math.max(draft.barrier, caller.barriersPassed), failure);
+        caller.refusal = caller.refusal == null ? failure : caller.refusal;
         if (draft.isOneWay()) {
             callersUntold += caller.hasLostSend ? 0 : 1;
             caller.hasLostSend = true;
@@ -43,18 +35,18 @@ final class RefusedRequests {
 
     /** The first of a caller's since it last asked, or else another's lost send. */
     Outcome.@Nullable Failure take(Caller caller) {
-        Outcome.Failure refusal = caller.refusals.remove(caller.barriersPassed++);
-        if (caller.hasLostSend && caller.refusals.isEmpty()) {
+        Outcome.Failure refusal = caller.refusal;
+        caller.refusal = null;
+        if (caller.hasLostSend) {
             callersUntold--;
             caller.hasLostSend = false;
         }
         if (caller.lostSendsBefore == Long.MAX_VALUE) {
             return refusal;
         }
-        int othersUntold = callersUntold - (caller.hasLostSend ? 1 : 0);
         boolean isNews = caller.lostSendsBefore < lostSends.get() || !hasAnotherHeard;
         caller.lostSendsBefore = lostSends.get();
-        if (refusal != null || latest == null || othersUntold == 0 || !isNews) {
+        if (refusal != null || latest == null || callersUntold == 0 || !isNews) {
             return refusal;
         }
         hasAnotherHeard = true;

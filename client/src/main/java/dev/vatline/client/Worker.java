@@ -143,6 +143,8 @@ public final class Worker {
     static Worker start(Incarnation session, Loop loop, String service, Role role, Attempts attempts) {
         Worker worker = new Worker(session, loop, role, attempts);
         var _ = session.ended.thenAccept(worker::fail);
+        session.scope.intake.countWorkers(1);
+        var _ = worker.ended.whenComplete((_, _) -> session.scope.intake.countWorkers(-1));
         session.onLoop(() -> worker.join(service));
         return worker;
     }

@@ -182,6 +182,21 @@ class CloseTest {
         client.close();
     }
 
+    @Test
+    void anEarlierSavedThatIsStillOpenLeavesTheNewsOfAnotherThreadsRefusedCall() throws InterruptedException {
+        Client client = world.client("east");
+        Desk desk = ClientTestBase.desk(client, "desk", 1);
+        desk.tell(1);
+        var earlier = client.saved();
+        // No node reads a packet of this size, so the client refuses it without waiting for its turn.
+        Thread.ofPlatform().start(() -> tell(desk, Limits.PACKET_BYTES)).join();
+        var later = client.saved();
+        world.runUntil(later::isDone);
+
+        assertThat(earlier).isCompleted();
+        assertThat(later).isCompletedExceptionally();
+    }
+
     @ParameterizedTest
     @CsvSource({"release, 1", "release at once, 1", "close, 1", "look, 0"})
     void aRefusedCallIsListedIfItsResultIsIgnored(String then, int listed) {
@@ -240,7 +255,11 @@ class CloseTest {
     }
 
     private static void tellTooMuch(Desk target) {
+        tell(target, Limits.VALUE_BYTES + 1);
+    }
+
+    private static void tell(Desk target, int bytes) {
         NameHandle desk = References.handleOf(target);
-        desk.scope().tell(desk, new Value(new byte[Limits.VALUE_BYTES + 1], Value.EMPTY.references()));
+        desk.scope().tell(desk, new Value(new byte[bytes], Value.EMPTY.references()));
     }
 }

@@ -1,9 +1,11 @@
 package dev.vatline.simulator.client;
 
 import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -20,7 +22,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls on a client's own objects, across its restarts and an operator's retries. */
@@ -178,6 +183,32 @@ class OwnObjectsTest extends ClientTestBase {
             assertThat(client.await(noted)).isOne();
             client.awaitSaved();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"itself", "a promise of its own", "a vat's promise"})
+    void aRetryIsNotSaidNotToHaveRunIfItsObjectWasPublishedBetweenTheAttempts(String passed) {
+        desk(other, "desk", WEST);
+        Client client = process.client();
+        Desk desk = client.lookup("desk", Desk.class);
+        Desk.Listener listener = Promise::of;
+        client.await(desk.listen(listener));
+        Supplier<Promise<Boolean>> attempt = () -> {
+            Deferred<Desk.Listener> own = client.newPromise();
+            own.resolver().resolve(listener);
+            Desk.Listener argument = switch (passed) {
+                case "itself" -> listener;
+                case "a promise of its own" -> own.promise().as(Desk.Listener.class);
+                default -> desk.listener();
+            };
+            return client.once("key", () -> desk.listen(argument));
+        };
+        boolean first = client.await(attempt.get());
+
+        client.publish("ear", Desk.Listener.class, listener);
+
+        assertFails(() -> client.await(attempt.get()), UNKNOWN, "KeyReused");
+        assertThat(client.await(client.resultOf("key", Boolean.class))).isEqualTo(first);
     }
 
     @Test
