@@ -67,7 +67,7 @@ public final class Homes {
     }
 
     private final int self;
-    private final Store store;
+
     private final Mailboxes mailboxes;
     private final Abandonments abandonments;
     private final Aliases aliases;
@@ -90,7 +90,7 @@ public final class Homes {
     Homes(Store store, Mailboxes mailboxes, Abandonments abandonments, Aliases aliases) {
         this.aliases = aliases;
         this.abandonments = abandonments;
-        this.store = store;
+
         self = store.kernel();
         this.mailboxes = mailboxes;
         vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);

@@ -32,10 +32,8 @@ public final class SavedSizes {
 
     final SizeRows counters;
 
-    private final Store store;
-
     SavedSizes(Store store) {
-        this.store = store;
+
         counters = new SizeRows(store);
     }
 

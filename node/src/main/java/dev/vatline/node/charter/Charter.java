@@ -295,7 +295,10 @@ public record Charter(
         return out.list(quotas, Quota::write).finish();
     }
 
-    /** It reads that of a later cluster version too, if the format is the same, so that the last release's commands go on working. */
+    /**
+     * It reads that of a later cluster version too, if the format is the same, so that the last release's commands go on
+     * working. A charter of version 4 opens as one of version 5.
+     */
     public static Charter decode(byte[] bytes) {
         int clusterVersion = ClusterVersion.of(bytes);
         if (bytes[0] != FORMAT) {
@@ -314,7 +317,7 @@ public record Charter(
                     in.count(),
                     in.list(AuditEntries::read),
                     in.list(from -> Grant.decode(from.bytes())),
-                    clusterVersion,
+                    Math.max(clusterVersion, Versions.V5),
                     in.list(Quota::read));
         });
         int nodes = charter.map.nodes().size();

@@ -341,11 +341,11 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     @Override
     public void offered(byte[] bytes) {
         int clusterVersion = ClusterVersion.of(bytes);
-        // To a node that has a real charter, an earlier version is only old news.
-        if (self.knowsTokens()
-                ? clusterVersion > Versions.OF_RELEASE.newest()
-                : !Versions.OF_RELEASE.has(clusterVersion)) {
-            self.cannotServe(ClusterVersion.explainLack(clusterVersion));
+        if (!Versions.OF_RELEASE.has(clusterVersion)) {
+            // To a node that has a real charter, an earlier version is only old news.
+            if (clusterVersion > Versions.OF_RELEASE.newest() || !self.knowsTokens()) {
+                self.cannotServe(ClusterVersion.explainLack(clusterVersion));
+            }
             return;
         }
         Charter charter = Charter.decode(bytes);

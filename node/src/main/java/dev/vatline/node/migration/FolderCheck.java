@@ -24,11 +24,13 @@ public final class FolderCheck {
     private final ProgramsCheck programs = new ProgramsCheck();
     private final Set<String> obstacles = new LinkedHashSet<>();
     private final List<String> notes = new ArrayList<>();
+    private final boolean needsFullStop;
     private int oldReplicas;
 
     private FolderCheck(Storage storage, Charter founding) {
         this.storage = storage;
         byte[] saved = storage.load(Charter.FILE);
+        needsFullStop = saved != null && Migrations.needsFullStop(saved);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
         Charter charter =
                 saved == null ? founding : ClusterId.applied(founding.fingerprint(), Migrations.readOwnCharter(saved));
@@ -55,6 +57,12 @@ public final class FolderCheck {
         byte[] saved = DataFolder.load(inUse, Charter.FILE);
         if (saved != null) {
             Migrations.readOwnCharter(saved);
+            if (Migrations.needsFullStop(saved)) {
+                throw new CannotMigrateException(
+                        ("a node is running on %s, in a cluster from before version 5, and this release cannot serve beside its nodes."
+                                        + " Raise the version to 5 with release 0.5.0 first, or stop every node and check each again")
+                                .formatted(inUse));
+            }
         }
         return List.of("A node is running on " + inUse + ", so its data was not checked.");
     }
@@ -86,9 +94,9 @@ public final class FolderCheck {
         if (!obstacles.isEmpty()) {
             throw new CannotMigrateException(folder.toString(), obstacles);
         }
-        if (oldReplicas > 0) {
+        if (oldReplicas > 0 || needsFullStop) {
             notes.add(
-                    "An earlier release wrote %s. This one migrates it when it starts, and there is no way back but a backup."
+                    "An earlier release wrote %s. This one migrates it when it starts, and there is no way back but a backup. Stop every node before you start any."
                             .formatted(folder));
         }
         notes.addAll(programs.notes());

@@ -80,6 +80,11 @@ public final class Migrations {
         return charter;
     }
 
+    /** Whether a stored charter is of a cluster that this release can open, but whose running nodes it cannot serve beside. */
+    static boolean needsFullStop(byte[] stored) {
+        return new Decoder(stored).tag() == FirstCharterFormat.TAG || ClusterVersion.of(stored) < Versions.V5;
+    }
+
     /** Reads a charter that this or any earlier release stored. */
     public static Charter readCharter(byte[] stored) {
         boolean isOld = new Decoder(stored).tag() == FirstCharterFormat.TAG;

@@ -59,6 +59,25 @@ class OtherReleasesTest {
     }
 
     @Test
+    void aCharterOfVersionFourIsNotTakenFromARunningNode() {
+        Charter before = charter();
+        Charter offered = before.withVersion(before.version() + 1).withClusterVersion(Versions.V4);
+        Probe probe = node(new Versions(Versions.V4, Versions.V5), offered.version());
+        world.run(Duration.ofMillis(100));
+        probe.send(new PeerMessage.CharterCopy(offered.encode()).encode());
+        assertThat(PeerMessage.decode(probe.lastWords())).isInstanceOf(PeerMessage.Fetch.class);
+        assertThat(charter()).isEqualTo(before);
+    }
+
+    @Test
+    void aClientOfReleaseFourIsRefused() {
+        FromNode.Refused refusal =
+                client(new Versions(Versions.V4, Versions.V4)).refusal();
+        assertThat(refusal.cause()).isEqualTo(FromNode.Cause.VERSION);
+        assertThat(refusal.message()).contains("only version 4, and the cluster is at version " + OWN);
+    }
+
+    @Test
     void aClientOfTheNextReleaseIsToldToSpeakTheClustersVersion() {
         Probe probe = client(NEXT);
         world.run(Duration.ofSeconds(1));

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Versions;
+import dev.vatline.log.DataFolder;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.migration.FolderCheck;
+import dev.vatline.node.migration.Migrations;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,6 +38,21 @@ class ClusterVersionTest {
 
             assertThat(cluster.charters().map(Charter::clusterVersion)).containsOnly(Versions.V5);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"format-3-in-flight", "format-4-services"})
+    void aFolderFromBeforeVersionFivePassesItsCheckOnlyOnceItsNodeHasStopped(String name) throws IOException {
+        SavedFolders.copy(name, data);
+        Path folder = data.resolve("east-0");
+        Charter charter = Migrations.readCharter(DataFolder.load(folder, Charter.FILE));
+        try (var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            assertThatThrownBy(() -> FolderCheck.require(folder, charter))
+                    .hasMessageContaining("Raise the version to 5");
+        }
+        assertThat(FolderCheck.require(folder, charter))
+                .anyMatch(note -> note.contains("Stop every node before you start any"));
     }
 
     @Test
