@@ -318,6 +318,10 @@
               <manifest>
                 <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
               </manifest>
+              <manifestEntries>
+                <!-- The name that Java would take from the jar's file, so that it outlasts a renaming of that. -->
+                <Automatic-Module-Name>vatline.${project.file.parentFile.name}</Automatic-Module-Name>
+              </manifestEntries>
             </archive>
           </configuration>
         </plugin>

@@ -2,7 +2,6 @@ package dev.vatline.client;
 
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.inject.Injection;
-import dev.vatline.platform.netty.HostNames;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -35,15 +34,12 @@ final class RealThreads implements Environment.Threads {
         if (authority == null) {
             throw new IllegalArgumentException("a client needs the file of the cluster's certificate authority");
         }
-        HostNames.keepAnswersBriefly();
         Tls tls = Tls.forClient(authority);
         Path conditions = options.conditions();
-        Dialer dialer = conditions == null
-                ? new NettyNetwork(tls)
-                : new NettyNetwork(
-                        tls,
-                        new Injection(
-                                conditions, ClientFailures.ORIGIN, Objects.requireNonNullElse(options.region(), "")));
+        Injection injection = conditions == null
+                ? null
+                : new Injection(conditions, ClientFailures.ORIGIN, Objects.requireNonNullElse(options.region(), ""));
+        Dialer dialer = new NettyNetwork(tls, injection, null, FreshAddresses.unlessChosen());
         NettyLoop loop = NettyLoop.start("vatline-client");
         return new Environment(loop, dialer, new SecureRandom(), new RealThreads(loop));
     }

@@ -21,7 +21,9 @@ public final class Instances {
             return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
                     .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, constructor);
         } catch (ReflectiveOperationException error) {
-            throw new IllegalStateException("this JDK lacks the module jdk.unsupported", error);
+            throw new IllegalStateException(
+                    "the JDK's module jdk.unsupported is needed: add it with --add-modules, to java or to jlink",
+                    error);
         }
     }
 }

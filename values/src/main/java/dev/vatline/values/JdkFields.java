@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the private fields of the JDK's collections, and cannot write them. No method says what is behind a view, and the only other way
  * to learn it is to change a collection that other threads may be using.
  */
-final class JdkFields {
+public final class JdkFields {
     /** Made on first use. */
     private static volatile @Nullable Constructor<?> lookups;
 
@@ -44,7 +44,7 @@ final class JdkFields {
     }
 
     /** One with all the rights of the class's own code. */
-    static Lookup lookupIn(Class<?> owner) throws ReflectiveOperationException {
+    public static Lookup lookupIn(Class<?> owner) throws ReflectiveOperationException {
         Constructor<?> maker = lookups;
         if (maker == null) {
             maker = Instances.constructedBy(Lookup.class, Lookup.class.getDeclaredConstructor(Class.class));

@@ -17,14 +17,18 @@ public final class HostNames {
      * This shortens both, unless the process has chosen how long to keep answers. It has no effect after the process's first lookup.
      */
     public static void keepAnswersBriefly() {
-        if (Security.getProperty(KEPT_SECONDS) == null && System.getProperty("sun.net.inetaddr.ttl") == null) {
+        if (!hasChosenHowLongToKeep()) {
             Security.setProperty(KEPT_SECONDS, "2");
             Security.setProperty(FAILURE_KEPT_SECONDS, "2");
         }
     }
 
+    public static boolean hasChosenHowLongToKeep() {
+        return Security.getProperty(KEPT_SECONDS) != null || System.getProperty("sun.net.inetaddr.ttl") != null;
+    }
+
     /** It blocks, unless the host is an address. */
-    static List<InetAddress> addressesOf(String host) {
+    public static List<InetAddress> addressesOf(String host) {
         try {
             return List.of(InetAddress.getAllByName(host));
         } catch (UnknownHostException _) {

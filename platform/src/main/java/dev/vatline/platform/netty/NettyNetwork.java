@@ -47,7 +47,8 @@ public final class NettyNetwork implements Network {
         this(tls, injection, handshakes, HostNames::addressesOf);
     }
 
-    NettyNetwork(
+    /** With another way to look up a host. It may block, and gives no address for an unknown host. */
+    public NettyNetwork(
             Tls tls,
             @Nullable Injection injection,
             @Nullable NettyLoop handshakes,

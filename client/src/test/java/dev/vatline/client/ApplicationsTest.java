@@ -1,0 +1,62 @@
+package dev.vatline.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Remote;
+import java.io.IOException;
+import java.lang.module.Configuration;
+import java.lang.module.ModuleFinder;
+import java.net.InetAddress;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client runs in a JVM that its application has set up. */
+class ApplicationsTest {
+    /** Has used the JVM's cache before its node moves. */
+    static final class Application {
+        private Application() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
+            Files.writeString(hosts, "127.0.0.2 node.test\n");
+            var _ = InetAddress.getByName("node.test");
+            var names = FreshAddresses.unlessChosen();
+            for (String line : new String[] {"", "127.0.0.3 node.test\n"}) {
+                Files.writeString(hosts, line);
+                System.out.println(names.apply("node.test"));
+            }
+            System.out.println(names.apply("::1").getFirst().isLoopbackAddress());
+        }
+    }
+
+    @Test
+    void aNodesNewAddressIsFoundThoughTheApplicationHasLookedUpItsOldOne(@TempDir Path folder) throws IOException {
+        Process application = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Application.class.getName())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+
+        assertThat(new String(application.getInputStream().readAllBytes(), UTF_8).lines())
+                .containsExactly("[]", "[node.test/127.0.0.3]", "true");
+    }
+
+    @Test
+    void aModularApplicationGetsTheJdkModuleThatValuesNeed() throws URISyntaxException {
+        Path api = Path.of(
+                Remote.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+
+        Configuration modules =
+                Configuration.empty().resolve(ModuleFinder.of(api), ModuleFinder.ofSystem(), Set.of("vatline.api"));
+
+        assertThat(modules.findModule("jdk.unsupported")).isPresent();
+    }
+}
