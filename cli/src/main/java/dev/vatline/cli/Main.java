@@ -18,6 +18,7 @@ import dev.vatline.cli.admin.ParkedCommand;
 import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.QuotaCommand;
+import dev.vatline.cli.admin.ReplicasCommand;
 import dev.vatline.cli.admin.RestoreCommand;
 import dev.vatline.cli.admin.RetireCommand;
 import dev.vatline.cli.admin.StatusCommand;
@@ -89,6 +90,7 @@ public final class Main {
             NodesCommand.class,
             RetireCommand.class,
             PlacementCommand.class,
+            ReplicasCommand.class,
             ClusterVersionCommand.class,
             QuotaCommand.class,
             OverrideCommand.class,

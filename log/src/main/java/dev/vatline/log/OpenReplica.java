@@ -22,6 +22,7 @@ import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,15 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public Optional<Answer> contents() {
+        return switch (phase) {
+            case Serving(Member member) -> Optional.of(member.contents());
+            case Waiting waiting -> Optional.of(waiting.gate().own());
+            case Busy _, Closed _ -> Optional.empty();
+        };
+    }
+
+    @Override
     public void peek(Consumer<Rows> reader) {
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> reader.accept(member.rows()));
@@ -174,7 +184,9 @@ final class OpenReplica implements Replica {
 
     @Override
     public boolean overrideGate() {
-        if (phase instanceof Waiting waiting && !waiting.isBeyondRepair()) {
+        if (phase instanceof Waiting waiting
+                && !waiting.isBeyondRepair()
+                && waiting.gate().hasHeard(context.wishes().present())) {
             LOGGER.warn(
                     "The gate of group {} was overridden: {}",
                     group(),

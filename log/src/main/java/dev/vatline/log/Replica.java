@@ -11,6 +11,7 @@ import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.log.store.View;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -127,6 +128,9 @@ public interface Replica {
     int term();
 
     ReplicaStatus status();
+
+    /** What its disk has, for an {@link dev.vatline.log.rejoin.OverrideQuorum}. Empty while it is reading that. */
+    Optional<Message.Answer> contents();
 
     /** Shows a reader the rows that it has now, which may be behind or uncommitted. It does nothing until it is past the gate. */
     void peek(Consumer<Rows> reader);

@@ -112,7 +112,7 @@ record AdminHandler(
                         "it has settled or moved on since it was looked at",
                         reply);
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
-            case AdminRequest.OverrideGate(int group, List<Integer> present) ->
+            case AdminRequest.OverrideGate(int group, List<Integer> present, var _) ->
                 overrideGate(group, present, who, reply);
             case AdminRequest.Propose proposal -> amend(proposal, who, reply);
         }

@@ -270,7 +270,8 @@ public final class Node implements Acceptor {
         shards.<NodeReport>ask(
                 (shard, done) ->
                         done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk(), skippedSearch)),
-                parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
+                parts -> then.accept(
+                        parts.stream().reduce(NodeReport::plus).orElseThrow().onFolder(map.folderId())));
     }
 
     /** Puts a request to the cluster for an operator whose token has been checked. Any thread may ask. */

@@ -31,10 +31,7 @@ public final class PlacementCommand implements Callable<Integer> {
             System.out.println(describe(change.operator.charter().layout()));
             return 0;
         }
-        Placement placement = Placement.CHOICES.stream()
-                .filter(choice -> choice.text().equalsIgnoreCase(wanted))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the placement must be region or spread"));
+        Placement placement = parse(wanted);
         change.operator.amend(new Amendment.Place(placement));
         return change.watch(
                 reports -> reports.placement() == placement
@@ -42,6 +39,13 @@ public final class PlacementCommand implements Callable<Integer> {
                         && reports.map().kernels().stream()
                                 .allMatch(seat -> seat.leaving().isEmpty()),
                 "The placement is " + placement.text() + ": " + placement.terms() + ".");
+    }
+
+    static Placement parse(String text) {
+        return Placement.CHOICES.stream()
+                .filter(choice -> choice.text().equalsIgnoreCase(text))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the placement must be region or spread"));
     }
 
     private static String describe(Layout layout) {

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -55,16 +60,102 @@ class OverrideCommandTest {
         assertThat(said).isEmpty();
     }
 
+    @Test
+    void acceptingALossWhereThereIsNoneRemovesNobody() throws InterruptedException {
+        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
+
+        assertThat(said).containsExactly("No longer waiting: the map.", "No longer waiting: kernel 0.");
+    }
+
+    @Test
+    void aPossibleLossIsDescribedAndRefusedUntilItIsAccepted() {
+        loseASecondDisk();
+
+        assertThatThrownBy(() -> override(List.of(0), this::askToOverride))
+                .hasMessageContainingAll("kernel 0 may lose", "east-1", "east-2", "--accept-data-loss");
+        assertThat(said).singleElement().asString().contains("At risk: kernel 0", "run_ahead", "removes east-2");
+    }
+
+    @Test
+    void anAcceptedLossRemovesTheAbsentNodeFromThoseGroupsUntilItHasANewFolder() throws InterruptedException {
+        loseASecondDisk();
+        SimulatedNode absent = world.nodes().get(2);
+
+        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
+        assertThat(said)
+                .anyMatch(line -> line.startsWith("At risk: kernel 0 may lose"))
+                .contains("Removed east-2 from the map for good.", "Removed east-2 from kernel 0 for good.");
+
+        absent.restart();
+        world.run(Duration.ofMinutes(1));
+        world.node("east-0").crash();
+        world.heal();
+        world.run(Duration.ofMinutes(2));
+        assertThat(absent.replicas()).extracting(ReplicaReport::group).containsExactly(1, 2);
+        assertThat(new Health(status()).problems()).anyMatch(it -> it.startsWith("kernel 0 has only 2 of its 3"));
+
+        world.await(world.operator("east").acceptFolder("east-1")).expect(AdminReply.Done.class);
+        absent.destroy();
+        absent.restart();
+        world.await(world.operator("east").acceptFolder("east-2")).expect(AdminReply.Done.class);
+        world.run(Duration.ofMinutes(1));
+        assertThat(new Health(status()).hasReplicas(3)).isTrue();
+    }
+
+    @Test
+    void aCommandThatStoppedBeforeTheRemovalFinishesItWhenItIsRepeated() throws InterruptedException {
+        loseASecondDisk();
+        List.of(Charter.KEEPERS, 0).forEach(group -> askToOverride(group, OverrideConsent.TO_LOSS));
+        world.run(Duration.ofSeconds(20));
+
+        override(List.of(0), OverrideConsent.TO_LOSS, this::askToOverride);
+
+        assertThat(said).containsExactly("Already serving: kernel 0.", "Removed east-2 from kernel 0 for good.");
+    }
+
+    private void loseASecondDisk() {
+        world.node("east-1").destroy();
+        world.node("east-1").restart();
+        world.run(Duration.ofSeconds(15));
+    }
+
     private void override(List<Integer> groups, IntFunction<AdminReply> ask) throws InterruptedException {
-        OverrideCommand.StatusWait wait = (_, limit) -> {
-            world.run(limit);
-            return ask(new AdminRequest.Status()).expect(AdminReply.Reports.class);
+        override(groups, OverrideConsent.NONE, (group, _) -> ask.apply(group));
+    }
+
+    private void override(
+            List<Integer> groups, OverrideConsent consent, BiFunction<Integer, OverrideConsent, AdminReply> order)
+            throws InterruptedException {
+        var cluster = new OverrideCommand.Cluster() {
+            @Override
+            public AdminReply override(int group, OverrideConsent covered) {
+                return order.apply(group, covered);
+            }
+
+            @Override
+            public AdminReply ask(AdminRequest request) {
+                return OverrideCommandTest.this.ask(request);
+            }
+
+            @Override
+            public AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) {
+                world.run(limit);
+                return status();
+            }
         };
-        OverrideCommand.override(groups, ask, wait, said::add);
+        OverrideCommand.override(groups, consent, cluster, said::add);
+    }
+
+    private AdminReply.Reports status() {
+        return ask(new AdminRequest.Status()).expect(AdminReply.Reports.class);
+    }
+
+    private AdminReply askToOverride(int group, OverrideConsent consent) {
+        return world.await(world.operator("east").override(group, consent));
     }
 
     private AdminReply askToOverride(int group) {
-        return world.await(world.operator("east").override(group));
+        return askToOverride(group, OverrideConsent.NONE);
     }
 
     private AdminReply ask(AdminRequest request) {

@@ -62,7 +62,8 @@ final class MadeUpCluster {
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
                         .toList(),
-                Versions.V5);
+                Versions.V5,
+                Optional.empty());
     }
 
     static AdminReply.Reports withoutAsia(long seconds) {
@@ -74,7 +75,8 @@ final class MadeUpCluster {
                 all.nodes().stream()
                         .filter(node -> !region(node.node()).equals("asia"))
                         .toList(),
-                all.clusterVersion());
+                all.clusterVersion(),
+                all.replication());
     }
 
     private static NodeReport report(int id, long seconds) {
@@ -124,6 +126,7 @@ final class MadeUpCluster {
                 new Activity(List.of(workload(id)), List.of()),
                 new VersionReport(Versions.V5, Versions.V5),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -157,7 +160,8 @@ final class MadeUpCluster {
                 1,
                 1,
                 1,
-                census);
+                census,
+                Optional.empty());
     }
 
     private static int neighbour(int id, int distance) {

@@ -101,6 +101,7 @@ class NodeMetricsTest {
                         Activity.NONE,
                         new VersionReport(4, 4),
                         Optional.empty(),
+                        Optional.empty(),
                         Optional.empty()),
                 mayName,
                 out);

@@ -130,7 +130,7 @@ final class Answers {
      * Whether some members could have made a majority that the others know nothing of: under these members, the former
      * voters, or a change that only they saw. With two voters, one may have promoted a learner and gone on with it.
      */
-    private static boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
+    static boolean couldDecideAlone(Members members, List<Integer> formerVoters, IntPredicate some) {
         int voters = members.voters().size();
         return count(voters == 2 ? members.all() : members.voters(), some) >= fewestToDecide(voters)
                 || (formerVoters.size() > 1 && count(formerVoters, some) >= fewestToDecide(formerVoters.size()));

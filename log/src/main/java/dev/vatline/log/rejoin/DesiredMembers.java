@@ -68,11 +68,11 @@ public final class DesiredMembers {
         removed = Set.copyOf(members);
     }
 
-    Set<Integer> present() {
+    public Set<Integer> present() {
         return present;
     }
 
-    /** Names the members that an operator has just reached. An override lapses if one of them votes and does not answer. */
+    /** Names the members that an operator has just reached. No override goes on unless this replica hears them all. */
     public void setPresent(Set<Integer> members) {
         present = Set.copyOf(members);
     }

@@ -89,31 +89,30 @@ public final class AdminClient implements Administration {
         return new FolderAcceptance(loop, this, node).attempt();
     }
 
-    /** Asks for an override, unless one of the group's nodes is silent to the cluster and answers here. */
-    public CompletableFuture<AdminReply> override(int group) {
+    /** Asks for an override, unless one of the group's nodes is silent to the cluster and answers here, or its verdict objects. */
+    public CompletableFuture<AdminReply> override(int group, OverrideConsent consent) {
         return ask(new AdminRequest.Status(), Duration.ZERO)
                 .thenCompose(first -> first instanceof AdminReply.Unavailable
                         ? ask(new AdminRequest.Status())
                         : CompletableFuture.completedFuture(first))
                 .thenCompose(status -> status instanceof AdminReply.Reports reports
-                        ? overrideUnlessReached(group, reports)
+                        ? overrideUnlessReached(group, consent, reports)
                         : CompletableFuture.completedFuture(status));
     }
 
-    private CompletableFuture<AdminReply> overrideUnlessReached(int group, AdminReply.Reports reports) {
-        List<Integer> holders = Stream.concat(Stream.of(reports.keepers()), reports.map().kernels().stream())
-                .filter(seat -> seat.kernel() == group)
-                .flatMap(seat -> seat.holders().stream())
-                .toList();
-        return OverrideCheck.silent(holders, reports.nodes()).stream()
+    private CompletableFuture<AdminReply> overrideUnlessReached(
+            int group, OverrideConsent consent, AdminReply.Reports reports) {
+        var verdict = new OverrideVerdict(group, reports);
+        return OverrideCheck.silent(verdict.holders(), reports.nodes()).stream()
                 .map(node -> nameIfReached(reports.map().node(node)))
                 .reduce(
                         CompletableFuture.completedFuture(Optional.empty()),
                         (one, other) -> one.thenCombine(other, (first, second) -> first.or(() -> second)))
-                .thenCompose(reached -> reached.isEmpty()
-                        ? ask(new AdminRequest.OverrideGate(group))
-                        : CompletableFuture.completedFuture(
-                                new AdminReply.Refused(OverrideCheck.onlyCutOff(reached.get(), "this command"))));
+                .thenCompose(reached -> reached.<AdminReply>map(
+                                node -> new AdminReply.Refused(OverrideCheck.onlyCutOff(node, "this command")))
+                        .or(() -> verdict.objection(consent))
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> ask(new AdminRequest.OverrideGate(group, consent))));
     }
 
     /** Another node may have been given a dead one's address, so only its own report counts. */

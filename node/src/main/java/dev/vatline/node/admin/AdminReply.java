@@ -19,6 +19,7 @@ import dev.vatline.values.directory.AuditEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -42,8 +43,17 @@ public sealed interface AdminReply {
         }
     }
 
+    /** How many replicas each group is meant to have, and whether the cluster was founded for development. */
+    record Replication(int replicas, boolean isDevelopment) {}
+
     /** The map of the node that was asked, and the report of each node that answered it. */
-    record Reports(ClusterMap map, Seat keepers, Placement placement, List<NodeReport> nodes, int clusterVersion)
+    record Reports(
+            ClusterMap map,
+            Seat keepers,
+            Placement placement,
+            List<NodeReport> nodes,
+            int clusterVersion,
+            Optional<Replication> replication)
             implements AdminReply {
         /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
         public List<String> nodesBehind(long version) {

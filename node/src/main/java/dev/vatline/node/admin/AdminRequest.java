@@ -62,9 +62,13 @@ public sealed interface AdminRequest {
      *
      * @param present those that are not gone, which the operator's node finds out
      */
-    record OverrideGate(int group, List<Integer> present) implements Change {
+    record OverrideGate(int group, List<Integer> present, Optional<OverrideConsent> consent) implements Change {
         public OverrideGate(int group) {
-            this(group, List.of());
+            this(group, OverrideConsent.NONE);
+        }
+
+        public OverrideGate(int group, OverrideConsent consent) {
+            this(group, List.of(), Optional.of(consent));
         }
     }
 

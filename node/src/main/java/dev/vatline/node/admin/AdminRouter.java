@@ -94,7 +94,7 @@ public final class AdminRouter {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
             case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
-            case AdminRequest.OverrideGate order -> override(order.group(), who, reply);
+            case AdminRequest.OverrideGate order -> override(order, who, new HashSet<>(), reply);
             case AdminRequest.Found(Optional<String> digest) -> found(digest.orElse(""), who, reply);
             case AdminRequest.Deny deny ->
                 ask(
@@ -266,18 +266,15 @@ public final class AdminRouter {
         askStatus(everyone(), status -> then.accept(new FoundingCheck(status)));
     }
 
-    private void override(int group, String who, Consumer<AdminReply> reply) {
-        override(group, who, new HashSet<>(), reply);
-    }
-
     /** @param heard those that were silent to this node and answered others. They may have missed one question, but not two */
-    private void override(int group, String who, Set<Integer> heard, Consumer<AdminReply> reply) {
+    private void override(AdminRequest.OverrideGate asked, String who, Set<Integer> heard, Consumer<AdminReply> reply) {
+        int group = asked.group();
         Seat seat = self.charter().seat(group);
         List<Integer> holders = seat == null ? List.of() : seat.holders();
         askStatus(holders, status -> {
             List<NodeReport> nodes = status.nodes();
             List<Integer> silent = OverrideCheck.silent(holders, nodes);
-            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes));
+            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes), Optional.empty());
             OverrideCheck.objection(group, nodes, self::nameOf)
                     .or(() -> silent.stream()
                             .filter(heard::contains)
@@ -289,9 +286,12 @@ public final class AdminRouter {
                                     silent,
                                     node -> {
                                         heard.add(node);
-                                        override(group, who, heard, reply);
+                                        override(asked, who, heard, reply);
                                     },
-                                    () -> askGroup(new Signed(who, order), group, reply)));
+                                    () -> new OverrideVerdict(group, status)
+                                            .objection(asked.consent().orElse(OverrideConsent.NONE))
+                                            .ifPresentOrElse(
+                                                    reply, () -> askGroup(new Signed(who, order), group, reply))));
         });
     }
 
@@ -418,7 +418,8 @@ public final class AdminRouter {
                 self.charter().keepers(),
                 self.charter().layout().placement(),
                 nodes,
-                self.charter().clusterVersion());
+                self.charter().clusterVersion(),
+                Optional.of(new AdminReply.Replication(self.charter().layout().replicas(), false)));
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

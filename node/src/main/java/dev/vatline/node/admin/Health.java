@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
 import dev.vatline.kernel.turn.Unanswered;
@@ -134,6 +135,20 @@ public final class Health {
         });
     }
 
+    /** Whether every group has a leader, and so many voters that have caught up. */
+    public boolean hasReplicas(int count) {
+        return Stream.concat(Stream.of(reports.keepers()), map.liveKernels().stream())
+                .allMatch(seat -> {
+                    Lead lead = lead(seat.kernel());
+                    return lead != null
+                            && seat.replicas().size() == count
+                            && seat.replicas().stream()
+                                    .map(this::node)
+                                    .allMatch(node -> node != null
+                                            && trouble(seat, node, lead).isEmpty());
+                });
+    }
+
     /** How many kernels are not yet meant to have their replicas where the placement has them. */
     public long misplaced() {
         return map.liveKernels().stream()
@@ -264,6 +279,7 @@ public final class Health {
                         .formatted(Labels.printable(inbox.load().name()), inbox.waiting()));
         return Stream.of(
                         consequences().stream(),
+                        loneReplicas(),
                         fullDisks(),
                         newFolders().filter(_ -> !wantsMoves()),
                         skippedSearches(),
@@ -309,6 +325,14 @@ public final class Health {
                 .flatMap(node -> node.skippedSearch().stream()
                         .map(why -> "%s skipped its last search for deadlocks: %s. Run `vatline cycles --collect`"
                                 .formatted(map.nameOf(node.node()), Labels.printable(why))));
+    }
+
+    private Stream<String> loneReplicas() {
+        return reports.replication().stream()
+                .filter(it -> it.replicas() == 1 && !it.isDevelopment() && reports.clusterVersion() >= Versions.V6)
+                .map(
+                        _ ->
+                                "each kernel has one replica, so a lost or old disk loses confirmed calls. Run `vatline replicas 3`");
     }
 
     private Stream<String> fullDisks() {
@@ -422,7 +446,7 @@ public final class Health {
                 .toList();
         if (!there.isEmpty() && there.stream().allMatch(node -> node(node) == null)) {
             problems.add(
-                    "most of the map's replicas are in %s, on %s. If they are gone for good, start one of those nodes with an empty folder, run `vatline override map`, and then `vatline abandon --kernel` for the kernels that are lost"
+                    "most of the map's replicas are in %s, on %s. If they are gone for good, start one of those nodes with an empty folder, run `vatline override map --accept-data-loss`, and then `vatline abandon --kernel` for the kernels that are lost"
                             .formatted(main, names(there)));
         }
     }
@@ -464,6 +488,13 @@ public final class Health {
         String group = Charter.show(seat.kernel());
         if (!seat.leaving().isEmpty()) {
             problems.add("%s is moving from %s to %s".formatted(group, names(seat.leaving()), names(seat.replicas())));
+        }
+        int wanted = reports.replication().map(AdminReply.Replication::replicas).orElse(0);
+        if (!seat.isGone() && seat.replicas().size() < wanted) {
+            problems.add(
+                    ("%s has only %d of its %d replicas. Add a node, or start one that an override removed from it on an"
+                                    + " empty folder and run `vatline nodes accept`")
+                            .formatted(group, seat.replicas().size(), wanted));
         }
         seat.replicas().stream()
                 .map(this::node)

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param backlogs for each kernel that it leads, the few sources with the most under way
  * @param skippedSearch why its last search for cycles was not whole, if it leads the map
  * @param newFolders the nodes whose data folders an operator has yet to accept, if it leads the map
+ * @param folder the id of its data folder, once that is saved
  */
 public record NodeReport(
         int node,
@@ -34,10 +35,32 @@ public record NodeReport(
         Activity activity,
         VersionReport versions,
         Optional<String> skippedSearch,
-        Optional<List<Integer>> newFolders) {
+        Optional<List<Integer>> newFolders,
+        Optional<Long> folder) {
     /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. Or that waits for one which an override gave up. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
+    }
+
+    public NodeReport onFolder(Optional<Long> id) {
+        return new NodeReport(
+                node,
+                mapVersion,
+                hasPast,
+                clients,
+                connections,
+                packetsSent,
+                replicas,
+                backlogs,
+                stalledLinks,
+                vitals,
+                disk,
+                clock,
+                activity,
+                versions,
+                skippedSearch,
+                newFolders,
+                id);
     }
 
     /** Adds the report of another of the same node's loops. */
@@ -59,6 +82,7 @@ public record NodeReport(
                 activity.plus(other.activity),
                 versions.plus(other.versions),
                 skippedSearch,
-                newFolders.or(other::newFolders));
+                newFolders.or(other::newFolders),
+                folder.or(other::folder));
     }
 }

@@ -2,8 +2,11 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.log.raft.Message;
+import dev.vatline.node.peer.Progress;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagging the followers that are behind or silent, if it leads
  * @param commits since it was opened, as are {@code syncs}
  * @param census null unless it is a kernel that is serving
+ * @param contents empty while it reads its disk, and from release 0.5.0
  */
 public record ReplicaReport(
         int group,
@@ -31,7 +35,16 @@ public record ReplicaReport(
         long logBytes,
         long commits,
         long syncs,
-        @Nullable Census census) {
+        @Nullable Census census,
+        Optional<Contents> contents) {
+    /**
+     * What an override would go on from.
+     *
+     * @param remembered the last commit that the keepers are known to remember
+     * @param isUnborn whether they have said that the kernel has confirmed nothing
+     */
+    public record Contents(Message.Answer log, boolean isUnborn, Optional<Progress> remembered) {}
+
     /** The words in the problem of such a leader, whichever release found it. */
     public static final String LOST_HISTORY = "has lost history";
 

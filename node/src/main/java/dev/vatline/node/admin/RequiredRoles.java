@@ -44,6 +44,8 @@ public final class RequiredRoles {
                     Amendment.Retire _,
                     Amendment.Keep _,
                     Amendment.Place _,
+                    Amendment.Replicate _,
+                    Amendment.Expel _,
                     Amendment.Limit _,
                     Amendment.Raise _ -> Role.OPERATE;
             default -> Role.ADMINISTER;

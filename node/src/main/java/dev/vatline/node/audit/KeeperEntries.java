@@ -8,8 +8,10 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.AuditEntries;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Quota;
 import dev.vatline.node.peer.Records;
 import dev.vatline.values.directory.AuditEntry;
@@ -149,6 +151,16 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
             case Amendment.Retire it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), it.region());
             case Amendment.Keep it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), "cancelled");
             case Amendment.Emptied it -> List.of(AuditEntries.RETIRE, "kernels " + List.of(it.kernel()), "closed");
+            case Amendment.Replicate it ->
+                List.of(
+                        "replicas",
+                        String.valueOf(it.replicas()),
+                        it.placement().map(Placement::text).orElse(""));
+            case Amendment.Expel it ->
+                List.of(
+                        "override",
+                        Charter.show(it.group()),
+                        "accepted data loss, and removed " + Labels.printable(String.join(", ", it.nodes())));
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
             case Amendment.Found _ -> List.of("init", Founding.ADMIN, "the first token");

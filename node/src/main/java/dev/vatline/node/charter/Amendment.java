@@ -4,6 +4,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
 import java.util.List;
+import java.util.Optional;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
 public sealed interface Amendment {
@@ -30,8 +31,22 @@ public sealed interface Amendment {
         }
     }
 
-    /** Says that the data folder on which a node now runs is its own, as after its disk was replaced. */
-    record Accept(String name) implements Amendment {}
+    /**
+     * Says that the data folder on which a node now runs is its own, as after its disk was replaced.
+     *
+     * @param folder its id. Release 0.5.0 names none, and means the one in the node's last check-in.
+     */
+    record Accept(String name, Optional<Long> folder) implements Amendment {
+        public Accept(String name) {
+            this(name, Optional.empty());
+        }
+    }
+
+    /** Gives every group this many replicas, placed as it says or as they are. It needs version 6. */
+    record Replicate(int replicas, Optional<Placement> placement) implements Amendment {}
+
+    /** Removes nodes from one group for good, after an override that accepted loss. It needs version 6. */
+    record Expel(int group, List<String> nodes) implements Amendment {}
 
     /** Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes. */
     record Abandon(List<Integer> kernels, String region) implements Amendment {}

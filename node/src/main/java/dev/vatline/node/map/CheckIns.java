@@ -30,6 +30,7 @@ final class CheckIns {
     private final Map<Integer, Integer> roomForKernels = new HashMap<>();
     private final Set<Integer> newFolders = new HashSet<>();
     private final Set<Integer> posting = new HashSet<>();
+    private final Map<Integer, List<Integer>> expelled = new HashMap<>();
     private final FolderDoubts folders;
     private Set<String> presentRegions = Set.of();
     private Set<String> presentZones = Set.of();
@@ -103,6 +104,24 @@ final class CheckIns {
     /** See {@link FolderIds}. */
     boolean hasNewFolder(int node) {
         return newFolders.contains(node);
+    }
+
+    void setExpelled(int node, List<Integer> groups) {
+        expelled.put(node, groups);
+    }
+
+    /** See {@link Expulsions}. */
+    List<Integer> expelledFrom(int node) {
+        return expelled.getOrDefault(node, List.of());
+    }
+
+    boolean isExpelled(int node, int group) {
+        return expelledFrom(node).contains(group);
+    }
+
+    /** Whether a group may be given these replicas. */
+    boolean allows(ClusterMap.Seat seat) {
+        return !couldHide(seat) && seat.replicas().stream().noneMatch(node -> isExpelled(node, seat.kernel()));
     }
 
     /** Whether a move gives up a sound copy, and leaves most of the replicas on folders that mounting a volume may hide. */

@@ -37,8 +37,9 @@ final class FolderIds {
         return recorded(node).filter(id -> !id.equals(shown.get(node))).isPresent();
     }
 
-    boolean hasShown(int node) {
-        return shown.containsKey(node);
+    /** Whether a node's last check-in had this folder, or any if none is named. */
+    boolean hasShown(int node, Optional<Long> id) {
+        return shown.containsKey(node) && id.stream().allMatch(named -> named.equals(shown.get(node)));
     }
 
     /** Makes the folder that a node has shown its own. */

@@ -45,6 +45,7 @@ final class ListedChanges {
                     Amendment.Drain _,
                     Amendment.Replace _,
                     Amendment.Abandon _,
+                    Amendment.Expel _,
                     Amendment.Repaired _,
                     Amendment.Emptied _ -> false;
             default -> toKeep(latest) >= MOST;

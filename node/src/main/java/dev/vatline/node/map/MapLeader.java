@@ -84,6 +84,7 @@ public final class MapLeader {
     private final SecondRegion secondRegion;
     private final LostVersions lost;
     private final FolderIds folderIds;
+    private final Expulsions expulsions;
     private final Set<Integer> reporters = new HashSet<>();
     private final Set<Integer> strangers = new HashSet<>();
     private boolean mayBeOld = true;
@@ -116,6 +117,7 @@ public final class MapLeader {
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
+        expulsions = new Expulsions(leadership.rows(), roll);
         secondRegion = new SecondRegion(leadership, roll, outlet);
         timer = loop.schedule(PLAN_NANOS, this::plan);
         // The last leader may have died between committing a charter and telling anyone.
@@ -294,10 +296,12 @@ public final class MapLeader {
                     Amendment.Replace _,
                     Amendment.Abandon _,
                     Amendment.Place _,
+                    Amendment.Replicate _,
                     Amendment.Retire _,
                     Amendment.Accept _ -> roll.isComplete(latest.map());
             case Amendment.Add _,
                     Amendment.Limit _,
+                    Amendment.Expel _,
                     Amendment.Raise _,
                     Amendment.Zone _,
                     Amendment.Found _,
@@ -319,7 +323,7 @@ public final class MapLeader {
                 throw new Amender.Objection("every other token that can administer and never expires was revoked"
                         + " without the map: create another first");
             }
-            if (amendment instanceof Amendment.Accept(String name) && roll.hasNewFolder(idOf(name))) {
+            if (amendment instanceof Amendment.Accept accept && roll.hasNewFolder(idOf(accept.name()))) {
                 // Only its entry in the audit log is part of the charter.
                 next = next.withVersion(next.version() + 1);
             }
@@ -335,10 +339,15 @@ public final class MapLeader {
                 then.accept(new AdminReply.Unavailable(ListedChanges.FULL));
                 return;
             }
-            if (amendment instanceof Amendment.Accept(String name) && !acceptFolder(name)) {
-                then.accept(new AdminReply.Unavailable(
-                        name + " has not shown its data folder to the map. Start it, and repeat this"));
+            if (amendment instanceof Amendment.Accept accept && !acceptFolder(accept)) {
+                then.accept(
+                        new AdminReply.Unavailable(
+                                accept.name()
+                                        + " has not shown its data folder to the map. Start it, let it reach the map's leader, and repeat this"));
                 return;
+            }
+            if (amendment instanceof Amendment.Expel(int group, List<String> names)) {
+                names.forEach(name -> expulsions.add(idOf(name), group));
             }
             Charter listed = isNew ? revokeDenied(list(next, who, amendment), denials) : next;
             commit(listed, committed -> then.accept(confirmation(committed, amendment)));
@@ -379,10 +388,13 @@ public final class MapLeader {
         return next;
     }
 
-    private boolean acceptFolder(String name) {
-        int node = idOf(name);
-        boolean isShown = roll.isPresent(node) && folderIds.hasShown(node);
+    private boolean acceptFolder(Amendment.Accept accept) {
+        int node = idOf(accept.name());
+        boolean isShown = roll.isPresent(node) && folderIds.hasShown(node, accept.folder());
         if (isShown) {
+            if (folderIds.isNew(node)) {
+                expulsions.pardon(node);
+            }
             folderIds.accept(node);
             roll.setNewFolder(node, false);
         }

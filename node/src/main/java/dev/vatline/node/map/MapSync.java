@@ -155,6 +155,11 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         return witnesses.allowFounding(charter, group) && (group == Charter.KEEPERS || isAnsweredFor(group));
     }
 
+    /** See {@link OwnFolder#id}. */
+    public Optional<Long> folderId() {
+        return folder.id();
+    }
+
     /** Whether to open a replica. A kernel whose replicas all move could otherwise reach a wrong folder while the map is away. */
     public boolean mayOpen(Seat seat) {
         return folder.isAccepted()

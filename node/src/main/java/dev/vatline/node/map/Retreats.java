@@ -33,6 +33,7 @@ record Retreats(CharterDraft draft, CheckIns roll) {
     private Seat wayBack(Seat seat, List<Integer> doubtful, Predicate<Integer> isBetter) {
         List<Integer> sound = seat.leaving().stream()
                 .filter(node -> roll.isPresent(node) && !roll.mayHaveWrongFolder(node))
+                .filter(node -> !roll.isExpelled(node, seat.kernel()))
                 .filter(isBetter)
                 .toList();
         int replicas = seat.replicas().size();

@@ -82,13 +82,14 @@ final class SecondRegion {
     /** Giving the other region up cannot wait for it, and a kernel's own step is confirmed to nobody. */
     private boolean isExempt(Charter charter, Amendment amendment) {
         return switch (amendment) {
-            case Amendment.Abandon _, Amendment.Repaired _, Amendment.Emptied _ -> true;
+            case Amendment.Abandon _, Amendment.Expel _, Amendment.Repaired _, Amendment.Emptied _ -> true;
             case Amendment.Drain(String name) -> isSilentOutside(charter, name);
             case Amendment.Add _,
                     Amendment.Zone _,
                     Amendment.Accept _,
                     Amendment.Replace _,
                     Amendment.Place _,
+                    Amendment.Replicate _,
                     Amendment.Retire _,
                     Amendment.Keep _,
                     Amendment.Limit _,

@@ -5,6 +5,8 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Address;
@@ -50,6 +52,7 @@ public final class Records {
             given(Address.class, (address, out) -> out.text(address.toString()), in -> Address.ofSaved(in.text())),
             given(Charter.class, (charter, out) -> out.bytes(charter.encode()), in -> Charter.decode(in.bytes())),
             given(ClusterMap.class, ClusterMap::write, ClusterMap::read),
+            given(Message.Answer.class, (answer, out) -> out.bytes(Packets.encode(answer)), Records::readAnswer),
             given(Progress.class, Progress::write, Progress::read),
             given(AbortedBatches.class, AbortedBatches::write, AbortedBatches::read),
             given(Culprit.class, Culprit::write, Culprit::read),
@@ -88,6 +91,13 @@ public final class Records {
     private static <T> Map.Entry<Class<?>, Form> given(
             Class<T> type, BiConsumer<T, Encoder> writer, Function<Decoder, T> reader) {
         return Map.entry(type, new Form((value, out) -> writer.accept(type.cast(value), out), reader));
+    }
+
+    private static Message.Answer readAnswer(Decoder in) {
+        if (Packets.decode(in.bytes()) instanceof Message.Answer answer) {
+            return answer;
+        }
+        throw new MalformedException("a replica's contents must be an answer");
     }
 
     private static Form of(Type type) {

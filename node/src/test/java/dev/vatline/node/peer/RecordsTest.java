@@ -7,6 +7,9 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
+import dev.vatline.log.raft.LogPosition;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Message;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -46,6 +49,19 @@ class RecordsTest {
             CHARTER,
             ClusterMap.class,
             CHARTER.map(),
+            Message.Answer.class,
+            new Message.Answer(
+                    0,
+                    3,
+                    new LogPosition(9, 3),
+                    LogPosition.ORIGIN,
+                    true,
+                    false,
+                    true,
+                    false,
+                    Members.founders(List.of(0)),
+                    List.of(0),
+                    4),
             Backlog.class,
             new Backlog("ann", Backlog.ALL_KERNELS, 7, true, false));
 

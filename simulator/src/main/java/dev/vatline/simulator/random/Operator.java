@@ -68,6 +68,7 @@ final class Operator {
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
     private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> growth = CompletableFuture.completedFuture(null);
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
     private @Nullable RetiringOperator retiring;
@@ -157,6 +158,11 @@ final class Operator {
         for (int stop = 0; has(Chore.STOP) && stop < STOPS; stop++) {
             soon(() -> stop(anyFounder()));
         }
+        if (setting.growsReplicas()) {
+            Placement placement = setting.nodesPerRegion() >= 3 ? Placement.REGION : Placement.SPREAD;
+            soon(() -> amend(new Amendment.Replicate(3, Optional.of(placement))));
+            growth = unfinished.removeLast();
+        }
     }
 
     /**
@@ -210,6 +216,9 @@ final class Operator {
         }
         unfinished.forEach(world::await);
         awaitHealth();
+        if (setting.growsReplicas()) {
+            awaitThreeReplicas();
+        }
         if (has(Chore.RAISE)) {
             awaitMigration();
         }
@@ -407,6 +416,23 @@ final class Operator {
         throw world.failure("the cluster never became healthy: " + problems);
     }
 
+    /** It is refused while a node is on a new folder. */
+    private void awaitThreeReplicas() {
+        for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
+            if (world.await(admin().ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
+                var health = new Health(reports);
+                if (growth.isDone() && health.hasReplicas(3)) {
+                    world.await(growth);
+                    awaitHealth();
+                    return;
+                }
+                health.nodesOnNewFolders().forEach(node -> world.await(admin().acceptFolder(node)));
+            }
+            world.run(Duration.ofSeconds(1));
+        }
+        throw world.failure("some group never had three replicas");
+    }
+
     private void acceptNewFolders() {
         NewFolders.acceptForWholeMoves(world, admin());
     }
@@ -449,6 +475,7 @@ final class Operator {
                     && (amendment instanceof Amendment.Drain
                             || amendment instanceof Amendment.Replace
                             || amendment instanceof Amendment.Raise
+                            || amendment instanceof Amendment.Replicate
                             || amendment instanceof Amendment.Place)) {
                 return after(1000).thenCompose(_ -> amend(amendment));
             }

@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Everything that decides one random run.
@@ -247,6 +248,15 @@ public record Setting(
     /** Whether the faults end with nodes that start on old folders while the map is down. */
     boolean hasOldStart() {
         return faults.contains(Fault.BLACKOUT) && seed % 7 == 5 && !chores.contains(Chore.ABANDON);
+    }
+
+    /** Whether an operator gives a cluster with one replica three, among the faults. A restore would need that in its plan. */
+    boolean growsReplicas() {
+        return replicas == 1
+                && (nodesPerRegion >= 3 || regions == 3)
+                && seed % 4 < 3
+                && !chores.isEmpty()
+                && Stream.of(Chore.BACK_UP, Chore.ABANDON, Chore.DISTURB_CLOCKS).noneMatch(chores::contains);
     }
 
     /** How many zones a region has. Two cannot keep a majority out of both. */

@@ -7,6 +7,7 @@ import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -93,7 +94,7 @@ class OverriddenFenceTest {
         sender.restoreDisk(beforeTheFirst);
         sender.restart();
         world.run(A_WHILE);
-        var _ = world.await(world.operator("west").ask(new AdminRequest.OverrideGate(SENDER)));
+        var _ = world.await(world.operator("west").ask(new AdminRequest.OverrideGate(SENDER, OverrideConsent.TO_LOSS)));
     }
 
     /** The sender then shows that it serves, and that its link to the target works. */

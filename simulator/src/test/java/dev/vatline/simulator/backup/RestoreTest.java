@@ -14,6 +14,7 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
@@ -192,7 +193,8 @@ class RestoreTest {
 
     private static Health overrideTheWest(World restored) {
         for (int kernel : restored.map().kernelsLostWith("west")) {
-            restored.await(restored.operator("east").ask(new AdminRequest.OverrideGate(kernel)));
+            restored.await(
+                    restored.operator("east").ask(new AdminRequest.OverrideGate(kernel, OverrideConsent.TO_LOSS)));
         }
         restored.run(Duration.ofSeconds(20));
         return new Health(

@@ -8,6 +8,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.AuditLog;
@@ -66,7 +67,7 @@ class LostAuditEntriesTest {
                 .forEach(node -> world.nodes().get(node).destroy());
         world.heal();
         world.run(A_WHILE);
-        ask(new AdminRequest.OverrideGate(Charter.KEEPERS));
+        ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS));
         world.run(A_WHILE);
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("teller-0");

@@ -1,9 +1,14 @@
 package dev.vatline.simulator.log;
 
+import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.rejoin.OverrideQuorum;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -64,6 +69,40 @@ final class Keepers {
                 .toList();
         int to = spare.get(random.nextInt(spare.size()));
         moveTo(latest.wanted.stream().map(id -> id == from ? to : id).toList());
+    }
+
+    /** Gives the group more replicas, whether or not a move is under way. */
+    void growTo(int replicas) {
+        List<Integer> wanted = new ArrayList<>(latest.wanted);
+        while (wanted.size() < replicas) {
+            int id = random.nextInt(group.machines.size());
+            if (!wanted.contains(id)) {
+                wanted.add(id);
+            }
+        }
+        moveTo(wanted);
+    }
+
+    /**
+     * Does as an operator who accepts no loss, and returns whether the override was allowed.
+     *
+     * @param reached the nodes on that operator's side of any cut
+     */
+    boolean override(List<Machine> reached, List<Integer> destroyed) {
+        Seat seat = reached.getFirst().seat;
+        List<Integer> holders =
+                Stream.concat(seat.wanted.stream(), seat.leaving.stream()).toList();
+        Map<Integer, Answer> answers = new TreeMap<>();
+        reached.stream()
+                .filter(machine -> machine.isUp() && holders.contains(machine.id))
+                .forEach(machine -> machine.replica.contents().ifPresent(answer -> answers.put(machine.id, answer)));
+        var quorum = new OverrideQuorum(seat.wanted.size(), holders, answers.keySet(), answers);
+        boolean isAllowed = quorum.hasMost(destroyed) && quorum.holdsEveryCommit();
+        for (int member : isAllowed ? answers.keySet() : Set.<Integer>of()) {
+            group.machine(member).replica.wishes().setPresent(answers.keySet());
+            group.machine(member).replica.overrideGate();
+        }
+        return isAllowed;
     }
 
     void moveTo(List<Integer> wanted) {

@@ -6,6 +6,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An override goes on with the replicas that answer, and with all that they have. The ledger checks that nothing is lost. */
@@ -30,7 +31,7 @@ final class SurvivorsTest {
     }
 
     @Test
-    void theLastOfThreeGoesOnAloneAndIsJoinedAgain() {
+    void theLastOfThreeGoesOnOnlyBesideAnEmptyReplacement() {
         group.machine(2).destroy();
         group.run(6000);
         group.commit(10);
@@ -38,11 +39,35 @@ final class SurvivorsTest {
         group.run(6000);
 
         override();
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        group.machine(2).start();
+        group.run(6000);
+        override();
         group.commit(10);
         group.want(List.of(1, 3, 4));
         List.of(3, 4).forEach(id -> group.machine(id).start());
         group.awaitHealth();
         group.checkEveryReplica();
+    }
+
+    /** The two that hear each other would be a majority, without the call that only the third still has. */
+    @Test
+    void aReplicaAtTheGateIsNotOverriddenUntilItHearsAllWhoAnsweredTheOperator() {
+        group.isolate(2);
+        group.commit(1);
+        group.machine(1).destroy();
+        group.blocked.clear();
+        group.isolate(0);
+        group.machine(1).start();
+        group.run(500);
+
+        group.machine(1).replica.wishes().setPresent(Set.of(0, 1, 2));
+        assertThat(group.machine(1).replica.overrideGate()).isFalse();
+        group.run(5000);
+        group.blocked.clear();
+        group.commit(1);
+        group.awaitHealth();
     }
 
     /** The other two may only be cut off. */
@@ -176,6 +201,8 @@ final class SurvivorsTest {
         group.machine(2).destroy();
         group.run(6000);
         group.isolate(0);
+        // Each side is told that it has one replica, as no map would, so that both go on.
+        group.machines.subList(0, 2).forEach(side -> side.replica.wishes().setMembers(List.of(side.id)));
         group.run(6000);
         override();
         group.run(6000);
@@ -188,6 +215,7 @@ final class SurvivorsTest {
             group.ledger.acceptLoss();
         }
 
+        group.want(group.founders);
         group.blocked.clear();
         group.machine(2).start();
         group.awaitHealth();

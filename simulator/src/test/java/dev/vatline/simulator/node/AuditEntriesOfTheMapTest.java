@@ -6,6 +6,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.AuditLog;
@@ -54,7 +55,7 @@ class AuditEntriesOfTheMapTest {
             keepers.forEach(SimulatedNode::destroy);
             world.heal();
             world.run(A_WHILE);
-            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS)))
+            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS)))
                     .isEqualTo(new AdminReply.Done());
             operator.awaitHealthy();
 

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code vatline nodes accept} says that it is done only of the folder on which a node runs. */
 class FolderAcceptanceTest {
@@ -55,8 +54,7 @@ class FolderAcceptanceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the command does not know their interval", withExceptions = AssertionError.class)
-    void soItDoesIfCheckInsAreRare() {
+    void itFailsForANodeThatCannotReachTheMapThoughCheckInsAreRare() {
         assertFailsWithoutTheMap(30);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
 class ForgottenPastTest {
@@ -347,18 +347,23 @@ class ForgottenPastTest {
     }
 
     @Test
-    @ExpectedToFail(value = "that is just how the node would first start", withExceptions = AssertionError.class)
-    void norByAnEmptyWitnessThatTheFolderNeverMet() {
+    void anOldFolderBesideAnEmptyWitnessThatItNeverMetStopsOnceThatVolumeIsMounted() {
         startInTheEast(1);
+        SimulatedNode witness = world.startNode("east-1", "east");
+        witness.destroy();
         new Operator(world, "east").amend(new Amendment.Add("east-1", "east", Host.addressOf("east-1")));
         world.run(A_WHILE);
         Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
-        SimulatedNode witness = world.startNode("east-1", "east");
+        witness.restart();
         commitOnTheKeeper(1);
+        Map<SimulatedNode, Image> volume = saveDisks(List.of(witness));
         witness.destroy();
         putBack(old);
+        world.run(A_WHILE);
 
+        putBack(volume);
         assertNeverServes(0);
+        assertThat(problems()).anyMatch(problem -> problem.matches("kernel 0 .*has lost history.*"));
     }
 
     /** Returns the witness's real folder. */
@@ -385,16 +390,10 @@ class ForgottenPastTest {
         assertThat(world.runUntil(() -> serves(0), A_WHILE)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "the folder names no node to wait for", withExceptions = AssertionError.class)
-    void aFolderFromBeforeTheClusterGrewServesNothing() {
-        goBackToBeforeTheClusterGrew();
-        assertNeverServes(0);
-    }
-
+    /** Until then the folder names no node to wait for. */
     @ParameterizedTest(name = "it has restarted: {0}")
     @ValueSource(booleans = {false, true})
-    void suchAFolderStopsOnceTheAddedNodesReturnUntilItIsOverridden(boolean hasRestarted) {
+    void aFolderFromBeforeTheClusterGrewStopsOnceTheAddedNodesReturnUntilItIsOverridden(boolean hasRestarted) {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         if (hasRestarted) {
@@ -709,7 +708,7 @@ class ForgottenPastTest {
         goBackInTime(3);
         world.run(A_WHILE);
 
-        assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL)))
+        assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL, OverrideConsent.TO_LOSS)))
                 .isEqualTo(new AdminReply.Done());
         assertThat(count(2)).isEqualTo(2);
         world.run(Duration.ofSeconds(70));
@@ -752,7 +751,8 @@ class ForgottenPastTest {
 
         assertNeverServes(KERNEL);
         assertThat(problems()).anyMatch(problem -> problem.contains("vatline abandon"));
-        assertThat(operator.ask(new AdminRequest.OverrideGate(KERNEL))).isInstanceOf(AdminReply.Refused.class);
+        assertThat(operator.ask(new AdminRequest.OverrideGate(KERNEL, OverrideConsent.TO_LOSS)))
+                .isInstanceOf(AdminReply.Refused.class);
         operator.amend(new Amendment.Abandon(List.of(KERNEL), ""));
         assertThat(operator.status().map().isAbandoned(KERNEL)).isTrue();
     }
@@ -762,7 +762,7 @@ class ForgottenPastTest {
     void aKernelThatAPeerContradictsStaysDownThroughOverridesAndRestarts() {
         loseACallThatAPeerSaw();
         for (int round = 0; round < 2; round++) {
-            assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL)))
+            assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL, OverrideConsent.TO_LOSS)))
                     .isInstanceOf(AdminReply.Refused.class);
             assertNeverServes(KERNEL);
             world.losePower();
@@ -815,7 +815,7 @@ class ForgottenPastTest {
     }
 
     private void override(int group, String region) {
-        assertThat(new Operator(world, region).ask(new AdminRequest.OverrideGate(group)))
+        assertThat(new Operator(world, region).ask(new AdminRequest.OverrideGate(group, OverrideConsent.TO_LOSS)))
                 .isEqualTo(new AdminReply.Done());
     }
 

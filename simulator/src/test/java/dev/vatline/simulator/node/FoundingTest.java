@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -82,7 +83,7 @@ class FoundingTest {
         founder.restart();
         assertNeverServes(founder, 2);
 
-        assertThat(new Operator(world, "west").ask(new AdminRequest.OverrideGate(2)))
+        assertThat(new Operator(world, "west").ask(new AdminRequest.OverrideGate(2, OverrideConsent.TO_LOSS)))
                 .isEqualTo(new AdminReply.Done());
         assertThat(world.runUntil(() -> serves(founder, 2), A_WHILE)).isTrue();
     }

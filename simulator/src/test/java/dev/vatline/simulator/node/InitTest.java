@@ -7,6 +7,7 @@ import dev.vatline.client.Client;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -210,7 +211,9 @@ class InitTest {
         wipe(world.nodes());
         world.run(A_WHILE);
 
-        assertThat(operator.ask(new AdminRequest.OverrideGate(group)).reason()).contains("vatline init");
+        assertThat(operator.ask(new AdminRequest.OverrideGate(group, OverrideConsent.TO_LOSS))
+                        .reason())
+                .contains("vatline init");
         assertThat(operator.ask(new AdminRequest.PermitFounding()).reason()).contains("vatline init");
         assertNothingServes();
     }
@@ -226,7 +229,8 @@ class InitTest {
         world.run(A_WHILE);
         assertThat(operator.health().problems()).anyMatch(problem -> problem.contains("the map's replicas are empty"));
 
-        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(DONE);
+        assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS)))
+                .isEqualTo(DONE);
         add("east-5");
         world.run(A_WHILE);
         assertThat(operator.status().map().named("east-4")).isNotNull();

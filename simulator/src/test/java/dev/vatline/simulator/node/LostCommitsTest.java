@@ -11,6 +11,8 @@ import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -23,9 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The faults and commands that still lose confirmed calls. For those that no rule can prevent, see journal/losses-with-no-fix.md. */
+/** The losses that no rule can prevent are loud where they can be, and do not spread. See journal/losses-with-no-fix.md. */
 class LostCommitsTest {
     interface Book extends Remote {
         Promise<Boolean> add(String entry);
@@ -78,26 +81,22 @@ class LostCommitsTest {
     private World world;
     private int clients;
 
-    @Test
-    @ExpectedToFail(value = "the disks look as they do after a power cut", withExceptions = AssertionError.class)
-    void foldersThatGoBackAMomentDoNotServeWithoutACall() {
-        goBackAMoment(3, () -> add("paid"));
+    /** The disks look as they do after a power cut, so this cannot be loud. */
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {1, 3})
+    void foldersThatGoBackAMomentLoseOnlyThatMomentsCalls(int replicas) {
+        goBackAMoment(replicas, () -> add("paid"));
+        add("later");
 
-        assertWaitsOrHasEveryCall();
+        assertThat(entries()).containsExactly("earlier", "later");
     }
 
+    /** The replica that stayed up never had the call. */
     @Test
-    @ExpectedToFail(value = "the disk looks as it does after a power cut", withExceptions = AssertionError.class)
-    void foldersThatGoBackAMomentDoNotServeWithoutALoneReplicasCall() {
-        goBackAMoment(1, () -> add("paid"));
-
-        assertWaitsOrHasEveryCall();
-    }
-
-    @Test
-    @ExpectedToFail(value = "the replica that stayed up never had the call", withExceptions = AssertionError.class)
-    void foldersThatGoBackAMomentDoNotServeBesideAReplicaThatLags() {
+    void twoFoldersThatGoBackAMomentBesideAReplicaThatLagsLoseOnlyThatMomentsCalls() {
         start(World.plan());
+        add("earlier");
+        world.run(A_WHILE);
         SimulatedNode lagging = follower();
         Map<SimulatedNode, Image> old = saveDisks(westWithout(lagging));
         Cut cut = cutOff(lagging);
@@ -106,8 +105,23 @@ class LostCommitsTest {
         world.run(A_WHILE);
         cut.mend();
         heal();
+        add("later");
 
-        assertWaitsOrHasEveryCall();
+        assertThat(entries()).containsExactly("earlier", "later");
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {1, 3})
+    void foldersThatGoBackFurtherThanTheMapsLastNewsStopTheirKernelAndSaySo(int replicas) {
+        start(World.plan().replicas(replicas));
+        Map<SimulatedNode, Image> old = saveDisks(world.nodesIn("west"));
+        add("paid");
+        world.run(Duration.ofSeconds(4));
+        old.forEach(SimulatedNode::restoreDisk);
+        heal();
+
+        assertStoppedAndNamed();
+        assertThat(override(OverrideConsent.NONE)).asString().contains("Refused", "kernel 3 will lose");
     }
 
     @Test
@@ -120,23 +134,24 @@ class LostCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the two lost disks had it", withExceptions = AssertionError.class)
-    void aCallOutlivesTwoLostDisks() {
+    void aCallOnTwoLostDisksIsGivenUpOnlyWithConsentAndTakesNoOtherWithIt() {
         start(World.plan());
+        add("earlier");
+        world.run(A_WHILE);
         loseTwoDisksAfter(() -> add("paid"));
+        add("later");
 
-        assertThat(entries()).containsAll(confirmed);
+        assertThat(entries()).containsExactly("earlier", "later");
     }
 
+    /** Nothing says which vats ran in the lost commits, so their whole kernel stops. */
     @Test
-    @ExpectedToFail(
-            value = "nothing says which vats ran in the lost commits, so their whole kernel stops",
-            withExceptions = AssertionError.class)
-    void anUntouchedVatOutlivesALostCommitThatAnotherKernelSaw() {
+    void aLostCommitThatAnotherKernelSawStopsItsOwnKernelAndNoOther() {
         start(World.plan());
         Client peer = clientOn(0, "east");
         Book book = peer.await(peer.lookup(NAME, Book.class));
         Book untouched = create(peer, "untouched", KERNEL);
+        Book elsewhere = create(peer, "elsewhere", 1);
         peer.await(untouched.add("kept"));
         world.settle();
         loseTwoDisksAfter(() -> peer.await(book.add("paid")));
@@ -144,11 +159,9 @@ class LostCommitsTest {
         var answer = peer.future(untouched.entries());
         world.run(Duration.ofMinutes(1));
 
-        assertThat(answer)
-                .as(
-                        "its answer, while status says %s",
-                        new Operator(world, "east").health().problems())
-                .isCompletedWithValue(List.of("kept"));
+        assertThat(answer).isNotDone();
+        assertStoppedAndNamed();
+        assertThat(peer.await(elsewhere.add("still served"))).isTrue();
     }
 
     @Test
@@ -162,7 +175,6 @@ class LostCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "neither side knows of the other's override", withExceptions = AssertionError.class)
     void anOverrideLosesNothingIfEachSideOfACutGetsOne() {
         start(World.plan().spreadReplicas());
         world.nodesIn("south").forEach(SimulatedNode::crash);
@@ -174,7 +186,6 @@ class LostCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an override takes a silent replica for lost", withExceptions = AssertionError.class)
     void anOverrideLosesNothingIfTheNodeWithACallsLastCopyIsOnlyCutOff() {
         start(World.plan());
         SimulatedNode behind = follower();
@@ -204,13 +215,16 @@ class LostCommitsTest {
         world.run(A_WHILE);
 
         for (String side : List.of("west", "east")) {
-            assertThat(world.await(world.operator(side).override(KERNEL)))
+            assertThat(world.await(world.operator(side).override(KERNEL, OverrideConsent.NONE)))
                     .asString()
                     .contains("Refused", "answers this command");
         }
 
         world.nodesIn("west").forEach(SimulatedNode::crash);
-        assertThat(world.await(world.operator("east").override(KERNEL))).isEqualTo(new AdminReply.Done());
+        world.nodesIn("south").forEach(SimulatedNode::restart);
+        world.run(A_WHILE);
+        assertThat(world.await(world.operator("east").override(KERNEL, OverrideConsent.NONE)))
+                .isEqualTo(new AdminReply.Done());
     }
 
     @Test
@@ -232,7 +246,7 @@ class LostCommitsTest {
 
         cut.mend();
         heal();
-        var _ = world.await(operator.override(KERNEL));
+        var _ = world.await(operator.override(KERNEL, OverrideConsent.NONE));
         assertThat(entries()).containsExactly("paid");
     }
 
@@ -247,20 +261,37 @@ class LostCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "every copy of it was in that region", withExceptions = AssertionError.class)
-    void aSavedSendOutlivesItsRegion() {
+    void aRegionThatIsDestroyedWithASavedSendIsNamedAndStopsNoOther() {
         start(World.plan());
 
         assertThat(arrivalsAfter(() -> world.nodesIn("west").forEach(SimulatedNode::destroy)))
-                .containsAll(confirmed);
+                .isEmpty();
+        assertThat(confirmed).containsExactly("paid");
+        assertStoppedAndNamed();
     }
 
     @Test
-    @ExpectedToFail(value = "that disk had the only copy of it", withExceptions = AssertionError.class)
-    void aSavedSendOutlivesALoneReplicasDisk() {
+    void aSavedSendOutlivesItsRegionIfReplicasAreSpread() {
+        start(World.plan().spreadReplicas());
+        Client eastern = clientOn(0, "east");
+        Book payee = create(eastern, "payee", 0);
+        Client western = clientOn(KERNEL, "west");
+        Book to = western.await(western.lookup("payee", Book.class));
+
+        western.await(western.lookup(NAME, Book.class).send("paid", to));
+        world.nodesIn("west").forEach(SimulatedNode::destroy);
+        world.run(A_WHILE);
+
+        assertThat(eastern.await(payee.entries())).containsExactly("paid");
+    }
+
+    @Test
+    void aLoneReplicasDiskThatIsLostWithASavedSendIsNamedAndStopsNoOtherKernel() {
         start(World.plan().replicas(1));
 
-        assertThat(arrivalsAfter(() -> world.leaderOf(KERNEL).destroy())).containsAll(confirmed);
+        assertThat(arrivalsAfter(() -> world.leaderOf(KERNEL).destroy())).isEmpty();
+        assertThat(confirmed).containsExactly("paid");
+        assertStoppedAndNamed();
     }
 
     @Test
@@ -283,6 +314,8 @@ class LostCommitsTest {
     /** Only the kernel's own nodes go back, before any of them has told the map of the call. */
     private void goBackAMoment(int replicas, Runnable call) {
         start(World.plan().replicas(replicas));
+        add("earlier");
+        world.run(A_WHILE);
         Map<SimulatedNode, Image> old = saveDisks(world.nodesIn("west"));
         Cut cut = world.isolate("west");
         call.run();
@@ -299,10 +332,17 @@ class LostCommitsTest {
         call.run();
         westWithout(survivor).forEach(SimulatedNode::destroy);
         heal();
-        var _ = new Operator(world, "east")
-                .ask(new AdminRequest.OverrideGate(KERNEL))
-                .expect(AdminReply.Done.class);
+        List<String> destroyed =
+                westWithout(survivor).stream().map(SimulatedNode::name).toList();
+        assertThat(override(new OverrideConsent(destroyed, false)))
+                .asString()
+                .contains("Refused", "lose the calls", "--accept-data-loss");
+        assertThat(override(OverrideConsent.TO_LOSS)).isEqualTo(new AdminReply.Done());
         world.run(A_WHILE);
+    }
+
+    private AdminReply override(OverrideConsent consent) {
+        return world.await(world.operator("east").override(KERNEL, consent));
     }
 
     /** It would be right to refuse an override, and to leave a call unanswered. */
@@ -362,10 +402,11 @@ class LostCommitsTest {
         }
     }
 
-    private void assertWaitsOrHasEveryCall() {
-        if (world.nodes().stream().flatMap(node -> node.drivers().stream()).anyMatch(each -> each.id() == KERNEL)) {
-            assertThat(entries()).containsAll(confirmed);
-        }
+    private void assertStoppedAndNamed() {
+        Health health = new Operator(world, "east").health();
+        assertThat(health.lead(KERNEL)).isNull();
+        assertThat(health.problems()).anyMatch(problem -> problem.matches("kernel 3 .*has lost history.*"));
+        assertThat(health.lead(0)).isNotNull();
     }
 
     private void heal() {

@@ -9,6 +9,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.runtime.Grant;
@@ -256,7 +257,7 @@ class LostMapVersionsTest {
         others.forEach(SimulatedNode::restart);
         world.run(A_WHILE);
         if (keepers.size() > 1 && emptied > 0) {
-            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS)))
+            assertThat(operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS)))
                     .isEqualTo(new AdminReply.Done());
             world.run(A_WHILE);
         }

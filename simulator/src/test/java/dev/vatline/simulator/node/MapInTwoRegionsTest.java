@@ -7,6 +7,7 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.AuditLog;
@@ -267,7 +268,8 @@ class MapInTwoRegionsTest {
                 .anyMatch(problem -> problem.contains("on east-0, east-1. If they are gone for good, start one"));
         world.node("east-0").restart();
         world.run(Duration.ofSeconds(15));
-        assertThat(western.ask(new AdminRequest.OverrideGate(Charter.KEEPERS))).isEqualTo(new AdminReply.Done());
+        assertThat(western.ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS)))
+                .isEqualTo(new AdminReply.Done());
         world.run(Duration.ofSeconds(30));
         western.amend(new Amendment.Abandon(List.of(0, 1, 2), ""));
         return western;

@@ -9,6 +9,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
@@ -99,7 +100,7 @@ class OverriddenIdsTest {
     private void override() {
         world.heal();
         world.run(A_WHILE);
-        assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL)))
+        assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL, OverrideConsent.TO_LOSS)))
                 .isEqualTo(new AdminReply.Done());
         world.run(A_WHILE);
     }

@@ -10,6 +10,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.Fault;
@@ -470,7 +471,7 @@ class OverriddenPastTest {
     }
 
     private AdminReply override() {
-        return new Operator(world, region).ask(new AdminRequest.OverrideGate(kernel));
+        return new Operator(world, region).ask(new AdminRequest.OverrideGate(kernel, OverrideConsent.TO_LOSS));
     }
 
     private long count(long number) {

@@ -9,6 +9,7 @@ import dev.vatline.log.raft.Packets;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.peer.PeerMessage;
@@ -44,17 +45,30 @@ class OverrideTest {
         world.node("east-2").destroy();
         world.run(Duration.ofSeconds(10));
         world.node("east-1").destroy();
+        world.run(Duration.ofSeconds(15));
+        assertThat(override(OverrideConsent.TO_LOSS)).asString().contains("Refused", "needs most of the replicas");
+        world.node("east-2").restart();
+        world.run(Duration.ofSeconds(15));
+        assertThat(override(OverrideConsent.NONE)).asString().contains("Refused", "--destroyed");
+        assertThat(override(new OverrideConsent(List.of("east-1"), false)))
+                .asString()
+                .contains("Refused", "--destroyed");
 
-        assertOverrideResumesService();
+        assertOverrideResumesService("east-2");
     }
 
     @Test
     void withOneReplicaTheDestinationOfAMoveIsLostForGood() {
         start(World.plan().regions("east").replicas(1).start());
         drainUntilVoters("east-0", 2);
-        world.nodes().get(world.map().kernel(0).replicas().getFirst()).destroy();
+        SimulatedNode destination =
+                world.nodes().get(world.map().kernel(0).replicas().getFirst());
+        destination.destroy();
+        world.run(Duration.ofSeconds(15));
+        assertThat(override(OverrideConsent.NONE)).asString().contains("Refused", "start its node on an empty folder");
+        destination.restart();
 
-        assertOverrideResumesService();
+        assertOverrideResumesService(destination.name());
     }
 
     /** The operator's node reaches both, so one command would let each go on alone. */
@@ -72,7 +86,8 @@ class OverrideTest {
                 .contains("Refused", holders.get(0).name(), holders.get(1).name());
 
         holders.get(1).crash();
-        assertOverrideResumesService();
+        holders.get(2).restart();
+        assertOverrideResumesService(holders.get(2).name());
     }
 
     /** The command takes two seconds, in which the replicas notice the cut. */
@@ -89,7 +104,8 @@ class OverrideTest {
                         node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
 
         holders.get(1).crash();
-        assertOverrideResumesService();
+        holders.get(2).restart();
+        assertOverrideResumesService(holders.get(2).name());
     }
 
     private List<SimulatedNode> cutBetweenTheLastTwoVoters() {
@@ -126,11 +142,15 @@ class OverrideTest {
         world.runUntil(() -> isMoment);
     }
 
-    private void assertOverrideResumesService() {
+    private AdminReply override(OverrideConsent consent) {
+        return new Operator(world, "east").ask(new AdminRequest.OverrideGate(0, consent));
+    }
+
+    private void assertOverrideResumesService(String... destroyed) {
+        var consent = new OverrideConsent(List.of(destroyed), false);
         world.run(Duration.ofSeconds(15));
-        Operator operator = new Operator(world, "east");
-        operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS));
-        Object reply = operator.ask(new AdminRequest.OverrideGate(0));
+        new Operator(world, "east").ask(new AdminRequest.OverrideGate(Charter.KEEPERS, consent));
+        Object reply = override(consent);
         CompletableFuture<Long> answer = client.future(tally.count(2));
         world.run(Duration.ofMinutes(5));
 
