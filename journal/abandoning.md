@@ -48,6 +48,23 @@ act: `--renew`. It exists because a program that keeps such a reference and neve
   ran without them. Such a promise is now passed as a new, broken one, like a stranded reference.
 - **The map's own replica** stayed on a dead node if the loss caught it moving, or if one node of the region had been heard a moment later than the rest: a few runs in 10,000.
 
+## Draining before repairing
+
+A result that is only awaited has no place, so its answer is the one copy. If its vat has left the lost kernel, 0.5.0 still failed it in three cases where a survivor had that answer.
+
+| Case | Now |
+|---|---|
+| The answer lay behind a backlog, which its kernel was still discarding when it was surveyed | A survey is put off, as for a move, until every outbox for a lost kernel is empty. Reading those outboxes in the survey was rejected: a repair could then come before the answer was kept. |
+| It was made after the loss, before the stand-in knew of the vat | It is kept like one from an outbox. A birth kernel that has yet to hear of the move is not told to give up, so it goes on keeping them. |
+| It holds references, whose weight the lost kernel may have spent | From cluster version 6 it is kept with its copies. The survey sends it on if each name has that much weight which no survivor holds, and does not release that weight. Its promises are watched afresh. |
+
+Counting a kept answer's weight as held was rejected. The lost kernel may have passed the answer on without acknowledging it, and the weight would then count twice.
+
+What only the lost kernel held still fails as `UNKNOWN`: an answer that it had acknowledged, or one whose promise it had already heard and let go. The same goes for the part of a stream that a waiting call had left at its home. The survivors' rows are the same whatever the value was.
+
+**Changed tests.** `EscapedVatsTest` now runs at version 6, and its cases at version 4 went with that version. `soItDoesIfTheAnswerComes*` and `soItDoesIfTheAnswerHolds*` pass, with more placements and kinds of reference, as `itGetsAnAnswerThat*`.
+`soItDoesIfTheLostKernelHadTakenTheAnswer` and `StreamsTest.soItDoesOfOneThatIsLarger*` demanded what no survivor has. `anAnswerThatOnlyTheLostKernelHad*` and `whatIsPastAWaitingCallsRoom*` demand that it fails as `UNKNOWN`, and that nothing else does.
+
 ## Measured
 
 The random simulator loses one or two regions in a run in thirteen, and lets them come back alive. 10,000 such runs, with 1.5 million deliveries, had no violation.

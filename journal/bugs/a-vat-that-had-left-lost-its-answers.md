@@ -9,6 +9,6 @@ Found by: a test of moves before a loss.
 **Fix.** From cluster version 5, a [stand-in](../standing-in.md) takes the birth kernel's place, and an answer for a lost kernel goes straight to the vat that it names.
 If the answer is lost already, or only the lost kernel knew whose it was, the survey has the vat watch again.
 
-**Still open.** A result that its caller only awaited has no place. Nobody can be asked again, so it fails as `UNKNOWN` unless [a survivor still has its answer](abandon-discarded-the-only-answer.md).
+**What remains.** A result that its caller only awaited has no place. Nobody can be asked again, so it fails as `UNKNOWN` unless [a survivor still has its answer](abandon-discarded-the-only-answer.md).
 
 **Tests.** `EscapedVatsTest` and `LimitsOfAbandoningTest.aVatThatALostKernelMadeStillHears*`.

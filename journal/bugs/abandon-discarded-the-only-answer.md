@@ -11,6 +11,6 @@ The survey decides, and not the kernel, since the lost kernel may have passed th
 
 **Cost.** One row for each such answer, until that survey.
 
-**Still open.** The result is `UNKNOWN` if the lost kernel had acknowledged the answer: a 5 and a 6 then leave the survivors with the same rows. So it is if the answer holds a reference, whose weight the lost kernel may have used.
+**Later.** 0.6.0 [drains the links first](../abandoning.md#draining-before-repairing), and keeps answers with references too.
 
-**Tests.** `EscapedVatsTest.soItDoes*`. Those for the open cases are expected to fail.
+**Tests.** `EscapedVatsTest.itGets*`.

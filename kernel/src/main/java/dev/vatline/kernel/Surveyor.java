@@ -4,10 +4,12 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
+import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -23,14 +25,19 @@ public final class Surveyor {
         survey = new Survey(abandoned, pages, lists);
     }
 
-    /** Whether a kernel is in the middle of a move, so that it cannot be read. */
-    public static boolean isInTransit(Rows rows) {
-        return MoveTables.hasVatInTwoKernels(rows);
+    /** Why a kernel cannot be read yet. Nothing may be repaired while its outbox for a lost kernel may still hold an answer. */
+    public static Optional<String> obstacle(int kernel, Rows rows) {
+        if (MoveTables.hasVatInTwoKernels(rows)) {
+            return Optional.of("a vat is moving to or from kernel " + kernel);
+        }
+        return LinkSurvey.isDraining(rows)
+                ? Optional.of("kernel " + kernel + " is still draining its links to the abandoned kernels")
+                : Optional.empty();
     }
 
-    /** Returns false if this kernel is in transit, or has not abandoned exactly the same ones. Nothing that is found may then be used. */
+    /** Returns false if this kernel has an {@link #obstacle}, or has not abandoned exactly the same ones. Nothing that is found may then be used. */
     public boolean read(int kernel, Rows rows) {
-        return !isInTransit(rows) && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
+        return obstacle(kernel, rows).isEmpty() && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
     }
 
     public Survey.Findings finish(boolean renews) {

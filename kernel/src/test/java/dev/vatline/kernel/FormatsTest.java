@@ -29,6 +29,7 @@ import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -125,10 +126,13 @@ class FormatsTest {
                 new MoveFrame.Reached(POSITION, OBJECT, 5, true),
                 told,
                 new MoveFrame.Undone(VAT, TICKET, new byte[] {6}),
+                new MoveFrame.Failed(VAT, Errors.stranded(), 3),
+                new MoveFrame.Observe(TICKET, VAT),
+                new Frame.Unseen(PROMISE, Frame.Look.NEVER, VIA, 2, VAT),
                 new Frame.Renew(OBJECT, 0),
                 new Frame.Renew(OBJECT, 2),
                 new MoveFrame.Forget(OBJECT),
-                new MoveFrame.Observe(RESOLVER),
+                new MoveFrame.Observe(RESOLVER, Names.NONE),
                 new MoveFrame.Signal(MoveFrame.Step.SETTLED, VAT, TICKET, 7, 8),
                 new MoveFrame.Copied(VAT, rows),
                 new MoveFrame.Queued(new byte[] {9}, told),

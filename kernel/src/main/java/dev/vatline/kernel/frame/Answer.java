@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * A promise's final outcome, on its way: data, a failure, or an object with exactly one copy.
  *
- * @param via the promises that it was reached through. A failure has none, and may have the mark of {@link #sole} or {@link #undone} instead.
+ * @param via the promises that it was reached through. A failure has none, and may have the mark of {@link #sole}, {@link #undone} or {@link #repeated} instead.
  */
 public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements Resolution {
     private static final long[] SOLE = {Names.host(1)};
@@ -28,6 +28,16 @@ public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements 
     /** For the maker of a call that is kept for a retry, under its result's place in the kernel where it failed. */
     public static Answer undone(Outcome.Failure failure, long place, int kernel) {
         return new Answer(failure, List.of(), Via.of(place, kernel));
+    }
+
+    /** For the operator's watcher that stands for several results. */
+    public static Answer repeated(Outcome.Failure failure, long times) {
+        return new Answer(failure, List.of(), new long[] {Names.of(0, times, Names.Kind.OBJECT)});
+    }
+
+    /** How many results a failure is for. */
+    public long times() {
+        return via.length == 1 && !isSole() ? Names.serial(via[0]) : 1;
     }
 
     /** Whether it is a failure of which nobody else is told. */

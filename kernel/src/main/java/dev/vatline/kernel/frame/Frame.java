@@ -100,12 +100,17 @@ public sealed interface Frame
      * is or will be, and has a failure listed or kept there.
      *
      * @param times how many results it stands for.
+     * @param owner the vat that a failure without its call is listed with, or {@link Names#NONE}
      */
-    record Unseen(long target, Look look, long[] via, long times) implements Frame {
+    record Unseen(long target, Look look, long[] via, long times, long owner) implements Frame {
         private static final int LOOKS = Look.values().length;
 
         public Unseen(long target, Look look, long[] via) {
-            this(target, look, via, 1);
+            this(target, look, via, 1, Names.NONE);
+        }
+
+        public Unseen ownedBy(long vat) {
+            return new Unseen(target, look, via, times, vat);
         }
 
         @SuppressWarnings("EnumOrdinal")
@@ -115,7 +120,8 @@ public sealed interface Frame
 
         @SuppressWarnings("EnumOrdinal")
         private static Unseen of(long target, long lookAndTimes, long[] via) {
-            return new Unseen(target, Look.values()[(int) (lookAndTimes % LOOKS)], via, 1 + lookAndTimes / LOOKS);
+            return new Unseen(
+                    target, Look.values()[(int) (lookAndTimes % LOOKS)], via, 1 + lookAndTimes / LOOKS, Names.NONE);
         }
     }
 
@@ -205,8 +211,15 @@ public sealed interface Frame
                 out.number(kernel);
             }
             case Debited(Charge charge) -> charge.write(out.tag(27));
-            case Unseen unseen ->
-                out.tag(8).name(unseen.target).number(unseen.lookAndTimes()).names(unseen.via);
+            case Unseen unseen -> {
+                out.tag(unseen.owner == Names.NONE ? 8 : 40)
+                        .name(unseen.target)
+                        .number(unseen.lookAndTimes())
+                        .names(unseen.via);
+                if (unseen.owner != Names.NONE) {
+                    out.name(unseen.owner);
+                }
+            }
             case Verdict verdict -> out.tag(30).name(verdict.place).optional(verdict.unseen, Outcome::write);
             case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
         }
@@ -229,6 +242,7 @@ public sealed interface Frame
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
             case 8 -> Unseen.of(in.name(), in.amount(), in.names());
+            case 40 -> Unseen.of(in.name(), in.amount(), in.names()).ownedBy(in.name());
             case 30 -> new Verdict(in.name(), in.optional(Outcome::readFailure));
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name(), 0);

@@ -3,6 +3,7 @@ package dev.vatline.kernel.frame;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +46,11 @@ public sealed interface MoveFrame extends Frame {
     /** Deletes what was left behind for a ticket, an object or a vat that is gone. */
     record Forget(long name) implements MoveFrame {}
 
-    /** Says that a resolver decides a step's result, whose failure must be listed if nobody holds it. */
-    record Observe(long resolver) implements MoveFrame {}
+    /** Says that a resolver decides a step's result, whose failure must be listed if nobody holds it. Its owner may be {@link Names#NONE}. */
+    record Observe(long resolver, long owner) implements MoveFrame {}
+
+    /** Lists a failure that keeps no call, at the home of the vat that it belongs to. */
+    record Failed(long vat, Outcome.Failure failure, long times) implements MoveFrame {}
 
     /** A step of a move, from {@code kernel}. */
     record Signal(Step step, long vat, long move, int kernel, long number) implements MoveFrame {}
@@ -137,7 +141,12 @@ public sealed interface MoveFrame extends Frame {
             case Told it ->
                 it.answer.writeFields(out.tag(4).name(it.vat).name(it.promise).name(it.ticket));
             case Forget it -> out.tag(5).name(it.name);
-            case Observe it -> out.tag(6).name(it.resolver);
+            case Observe it when it.owner == Names.NONE -> out.tag(6).name(it.resolver);
+            case Observe it -> out.tag(22).name(it.resolver).name(it.owner);
+            case Failed it -> {
+                it.failure.write(out.tag(23).name(it.vat));
+                out.number(it.times);
+            }
             case Signal it ->
                 out.tag(7)
                         .choice(it.step)
@@ -176,7 +185,9 @@ public sealed interface MoveFrame extends Frame {
             case 3 -> new Reached(in.name(), in.name(), in.below(Names.MAX_KERNELS), in.flag());
             case 4 -> new Told(in.name(), in.name(), in.name(), Answer.readFields(in));
             case 5 -> new Forget(in.name());
-            case 6 -> new Observe(in.name());
+            case 6 -> new Observe(in.name(), Names.NONE);
+            case 22 -> new Observe(in.name(), in.name());
+            case 23 -> new Failed(in.name(), Outcome.readFailure(in), in.amount());
             case 7 ->
                 new Signal(in.choice(Step.values()), in.name(), in.name(), in.below(Names.MAX_KERNELS), in.amount());
             case 8 -> new Copied(in.name(), in.list(CopiedRow::read));

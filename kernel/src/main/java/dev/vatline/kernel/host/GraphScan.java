@@ -109,6 +109,7 @@ public final class GraphScan {
                     STALLED_PROMISES,
                     GAPS,
                     SKIPS,
+                    OWNED_FAILURES,
                     BLOB_DRAFTS,
                     TIME_WAITS,
                     CUT_SWEEPS,

@@ -160,7 +160,7 @@ public final class Hosting {
                 meters,
                 protocol);
 
-        VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);
+        VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, failures, protocol);
         RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, protocol);
         moving = new Moving(
                 store.kernel(),

@@ -159,6 +159,7 @@ public final class RowShipping {
             move.walk.space = VatRows.WAITING.indexOf(Space.NOTICES);
         }
         rows.walk(move.vat, VatRows.WAITING, move.walk, bytes, key -> handOver(move, key));
+        rows.failures.handOver(move.vat).forEach(row -> copy(move, row));
         if (hasWaitsToSend(move)) {
             sendWaits(move);
         }
@@ -170,6 +171,7 @@ public final class RowShipping {
                 || store.tableOf(Space.NOTICES).minors(move.vat, 0, 1).length > 0
                 || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0
                 || hasWaitsToSend(move)
+                || rows.failures.hasOwned(move.vat)
                 || !seamSearch(move.vat).isOver();
     }
 

@@ -15,6 +15,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.stream.Seams;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.Failures;
 import dev.vatline.kernel.vat.Heap;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.Parking;
@@ -77,6 +78,7 @@ public final class VatRows {
     private final Heap heap;
     private final Continuations continuations;
     private final Parking parking;
+    final Failures failures;
     private final Protocol protocol;
 
     /** The values that this walk's scans have brought, by their keys. */
@@ -91,6 +93,7 @@ public final class VatRows {
             Heap heap,
             Continuations continuations,
             Parking parking,
+            Failures failures,
             Protocol protocol) {
         pageBytes = Math.ceilDiv(settings.chunkBytes(), 4);
         mostSeams = settings.caps().seamsAtOnce();
@@ -99,6 +102,7 @@ public final class VatRows {
         this.heap = heap;
         this.continuations = continuations;
         this.parking = parking;
+        this.failures = failures;
         this.protocol = protocol;
     }
 
@@ -192,6 +196,7 @@ public final class VatRows {
             case OBJECT_ROWS -> heap.putCopy(vat, row.key(), row.value());
             case ENTRIES -> protocol.retirement.putCopy(vat, Key.of(row.key()).minor(), row.value(), source);
             case CONTINUATIONS -> continuations.putCopy(vat, Key.of(row.key()).minor(), row.value());
+            case FAILURES -> failures.putCopy(Key.of(row.key()), row.value());
             case CONNECTIONS ->
                 protocol.connections.takeOver(
                         vat, (int) Key.of(row.key()).minor(), Objects.requireNonNull(row.value()));

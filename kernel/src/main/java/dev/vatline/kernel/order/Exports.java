@@ -200,7 +200,11 @@ public final class Exports {
         if (frame instanceof MoveFrame.Detour detour && detour.vat() != Names.NONE) {
             return detour.vat();
         }
-        long object = MoveFrame.objectOf(frame);
+        return vatOfObject(MoveFrame.objectOf(frame));
+    }
+
+    /** The vat of an object that is here, or that was made here. Otherwise {@link Names#NONE}. */
+    long vatOfObject(long object) {
         Export export = find(object);
         return export != null ? export.vat : homes.vatOfDeparted(object);
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 
 /** All that the ordering protocol needs of the operator's list of failures. */
@@ -10,12 +11,16 @@ public interface FailureList {
     /** Ends the key of one that waits for its maker's verdict. */
     long KEPT = 1;
 
-    /** Lists a failure that has no call to send again. */
+    /** Lists a failure that has no call to send again, and that belongs to no vat. */
     default void add(Outcome.Failure failure) {
-        add(failure, 1);
+        add(Names.NONE, failure, 1);
     }
 
-    void add(Outcome.Failure failure, long times);
+    /** Lists one with a vat that took or made the call, wherever that is by now. With {@link Names#NONE} it stays in this kernel. */
+    void add(long vat, Outcome.Failure failure, long times);
+
+    /** The holder of a c-list if its failures move with it, and otherwise {@link Names#NONE}. Only such a name may go into a frame. */
+    long ownerFor(long holder);
 
     /** Lists the call that was undone when a promise failed, and returns false if none was kept. */
     boolean addUndoneCall(long promise);

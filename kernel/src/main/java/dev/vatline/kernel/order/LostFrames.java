@@ -31,6 +31,8 @@ public record LostFrames(
             var _ = keptAnswers.offer(peer, envelope.frame());
             if (envelope.frame() instanceof Frame.Verdict verdict) {
                 end(verdict);
+            } else if (envelope.frame() instanceof MoveFrame.Failed failed) {
+                replies.failures().get().add(Names.NONE, failed.failure(), failed.times());
             } else if (isLeftToOperator(envelope.frame())) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
             } else if (outcomeForCaller(envelope.frame()) instanceof Outcome.Failure failure) {

@@ -123,10 +123,11 @@ public final class Places {
                 || (last.look() == Frame.Look.NOT_YET) != (frame.look() == Frame.Look.NOT_YET)) {
             return false;
         }
+        long owner = last.owner() == frame.owner() ? last.owner() : Names.NONE;
         held.replace(
                 frame.target(),
                 index,
-                _ -> new Frame.Unseen(last.target(), last.look(), last.via(), last.times() + frame.times()));
+                _ -> new Frame.Unseen(last.target(), last.look(), last.via(), last.times() + frame.times(), owner));
         return true;
     }
 

@@ -132,7 +132,10 @@ public record Relay(
                 wanted.place() == Names.NONE ? Reply.to(watcher) : onward(draft.through, wanted, watcher, isTailCall);
         long position = post(draft, onward);
         if (position == Position.NONE) {
-            replies.fail(wanted, isTailCall ? refusal(draft).asRan() : refusal(draft));
+            replies.fail(
+                    wanted,
+                    replies.callerOf(draft.context),
+                    isTailCall ? refusal(draft).asRan() : refusal(draft));
         } else if (wanted.place() != Names.NONE) {
             Place place = Objects.requireNonNull(places.edit(wanted.place()));
             place.ran |= isTailCall;

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
@@ -55,7 +56,14 @@ public record Replies(
         credit(call.context().charge());
         Export target = Names.isPromise(call.target()) ? null : exports.find(call.target());
         boolean mayHaveRun = target != null && RestoredSessions.has(store, target.vat);
-        fail(call.reply(), mayHaveRun ? cause.asUnknown().afterARestore() : cause.asNotRun());
+        long vat = target != null ? target.vat : callerOf(call.context());
+        fail(call.reply(), vat, mayHaveRun ? cause.asUnknown().afterARestore() : cause.asNotRun());
+    }
+
+    /** The vat that made a call in this kernel, or {@link Names#NONE}. */
+    long callerOf(Context context) {
+        Charge charge = context.charge();
+        return charge != null && charge.kernel() == store.kernel() ? charge.vat() : Names.NONE;
     }
 
     /** Breaks a promise whose resolver nobody holds. In the cluster that a backup came from, a client may have used it. */
@@ -77,20 +85,29 @@ public record Replies(
     }
 
     public void fail(Reply reply, Outcome.Failure failure) {
-        fail(reply, failure, Answer.of(failure));
+        fail(reply, Names.NONE, failure);
+    }
+
+    /** The same, for a call that this vat took or made. If nobody wants the result, the failure is listed with that vat. */
+    void fail(Reply reply, long vat, Outcome.Failure failure) {
+        fail(reply, vat, failure, Answer.of(failure));
     }
 
     /** As {@link #fail}, for a call that is kept under its reply's place. Its maker is told where. */
     public void failUndone(Reply reply, Outcome.Failure failure) {
         boolean tellsMaker =
                 reply.watcher() != null && !Names.isPromise(reply.watcher().holder());
-        fail(reply, failure, tellsMaker ? Answer.undone(failure, reply.place(), store.kernel()) : Answer.of(failure));
+        fail(
+                reply,
+                Names.NONE,
+                failure,
+                tellsMaker ? Answer.undone(failure, reply.place(), store.kernel()) : Answer.of(failure));
     }
 
-    private void fail(Reply reply, Outcome.Failure failure, Answer toWatcher) {
+    private void fail(Reply reply, long vat, Outcome.Failure failure, Answer toWatcher) {
         Reply wanted = stillWanted(reply);
         if (wanted.equals(Reply.NONE)) {
-            failures.get().add(failure);
+            failures.get().add(vat, failure, 1);
         }
         if (wanted.watcher() != null) {
             answer(wanted.watcher(), _ -> toWatcher);
@@ -103,13 +120,13 @@ public record Replies(
     /** Gives a reply the outcome of a turn, which is in terms of that vat's c-list. */
     void finish(Reply reply, long vat, Packing.Known known, boolean ran, boolean isYounger) {
         if (known.outcome() instanceof Outcome.Failure failure) {
-            fail(reply, ran ? failure.asRan() : failure);
+            fail(reply, vat, ran ? failure.asRan() : failure);
             return;
         }
         Reply wanted = stillWanted(reply);
         Watcher watcher = wanted.watcher();
         if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-            watcher = wanted.equals(Reply.NONE) ? operator() : watcher;
+            watcher = wanted.equals(Reply.NONE) ? operator(failures.get().ownerFor(vat)) : watcher;
             Place returned = places.edit(name);
             if (returned != null) {
                 returned.tailCalls = Math.max(returned.tailCalls, wanted.tailCalls() + 1);
@@ -148,14 +165,14 @@ public record Replies(
      * Notes that the step whose result is one of this kernel's promises has had its turn, so no failure of that may say
      * otherwise. One is reported as unobserved if nobody holds the promise any more.
      */
-    public void stepRan(long promise) {
+    public void stepRan(long promise, long owner) {
         Place place = places.edit(promise);
         if (place == null || place.isResolved()) {
             return;
         }
         place.ran = true;
         if (place.isUnwanted()) {
-            places.watch(place, operator());
+            places.watch(place, operator(owner));
         }
     }
 
@@ -174,10 +191,12 @@ public record Replies(
         }
         transit.discard(resolved.answer().copies());
         if (resolved.answer().outcome() instanceof Outcome.Failure failure) {
-            failures.get()
-                    .add(
-                            failure,
-                            Names.kind(resolved.ticket()) == Names.Kind.OBJECT ? Names.serial(resolved.ticket()) : 1);
+            long ticket = resolved.ticket();
+            if (Names.kind(ticket) == Names.Kind.OBJECT) {
+                failures.get().add(Names.NONE, failure, Names.serial(ticket));
+            } else {
+                failures.get().add(ticket, failure, resolved.answer().times());
+            }
         }
         return true;
     }
@@ -188,11 +207,12 @@ public record Replies(
     }
 
     /**
-     * Watches a result that nobody else does. All have one ticket, so one stands for all in a place. The system vat's own
-     * watchers have promises as their tickets.
+     * Watches a result that nobody else does. Its ticket is the vat that a failure belongs to, or else the system vat, so one
+     * stands for all of those in a place. The system vat's own watchers have promises as their tickets.
      */
-    private Watcher operator() {
-        return Watcher.of(store.kernel(), Names.systemVat(store.kernel()), Names.systemVat(store.kernel()));
+    private Watcher operator(long owner) {
+        long host = Names.systemVat(store.kernel());
+        return Watcher.of(store.kernel(), host, owner == Names.NONE ? host : owner);
     }
 
     /** Packs an outcome for a place in this kernel, which must take it within this step. */
@@ -220,8 +240,13 @@ public record Replies(
         }
         store.noteBytes(answer.sizeBytes());
 
-        // The operator needs no ticket, and none is an object. So that kind can say how many results the answer is for.
-        long ticket = watcher.times() == 1 ? watcher.ticket() : Names.of(0, watcher.times(), Names.Kind.OBJECT);
+        long ticket = watcher.ticket();
+        if (watcher.times() > 1 && Names.isSystemVat(ticket)) {
+            // No ticket is an object, so that kind can say how many results the answer is for.
+            ticket = Names.of(0, watcher.times(), Names.Kind.OBJECT);
+        } else if (watcher.times() > 1 && answer.outcome() instanceof Outcome.Failure failure) {
+            answer = Answer.repeated(failure, watcher.times());
+        }
         envelope.fill(new Frame.Resolved(watcher.holder(), ticket, answer));
     }
 }

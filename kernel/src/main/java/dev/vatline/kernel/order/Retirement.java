@@ -117,7 +117,7 @@ public final class Retirement {
         if (isSession) {
             unseen.holderEnded(entry, true);
         } else {
-            unseen.letGo(entry, entry.isUnresolved());
+            unseen.letGo(vat, entry, entry.isUnresolved());
         }
         retire(vat, entry, false);
     }
@@ -240,7 +240,7 @@ public final class Retirement {
     }
 
     private void retire(long holder, Entry entry, boolean mayLinger) {
-        unseen.letGo(entry, true);
+        unseen.letGo(holder, entry, true);
         Handle handle = entry.handle;
         if (entry.isUnresolved()) {
             if (mayLinger && entry.isShared && entry.calls > 0) {

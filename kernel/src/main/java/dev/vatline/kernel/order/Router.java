@@ -174,7 +174,8 @@ public final class Router {
             case Frame.Close close
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
-            case Frame.Unseen unseen -> atPlace(unseen.target(), place -> forwarding.unseen(unseen, place));
+            case Frame.Unseen unseen ->
+                atPlace(unseen.target(), place -> forwarding.unseen(ownedByCallee(unseen, place), place));
             case Frame.Verdict verdict -> forwarding.unseen().hear(verdict);
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
@@ -199,7 +200,9 @@ public final class Router {
                 tell(told.vat(), Mail.Told.of(told));
             }
             case MoveFrame.Answered(long ticket, Answer answer) -> transit.restore(ticket, answer);
-            case MoveFrame.Observe(long resolver) -> replies.stepRan(exports.promiseOf(resolver));
+            case MoveFrame.Observe(long resolver, long owner) -> replies.stepRan(exports.promiseOf(resolver), owner);
+            case MoveFrame.Failed failed ->
+                replies.failures().get().add(failed.vat(), failed.failure(), failed.times());
             case MoveFrame.Forget(long name) -> {
                 homes.forget(name);
                 exports.removeCopy(name);
@@ -257,6 +260,13 @@ public final class Router {
         if (place != null) {
             forwarding.watch(new Frame.Watch(spare.target(), false, spare.watcher()), place);
         }
+    }
+
+    /** A failure belongs to the vat that took the call if the result's own place can tell which, and otherwise to its maker. */
+    private Frame.Unseen ownedByCallee(Frame.Unseen unseen, Place place) {
+        boolean isResult = unseen.via().length == 0 && Names.kind(place.cause) == Names.Kind.OBJECT;
+        long callee = isResult ? replies.failures().get().ownerFor(exports.vatOfObject(place.cause)) : Names.NONE;
+        return callee == Names.NONE || unseen.look() == Frame.Look.NOT_YET ? unseen : unseen.ownedBy(callee);
     }
 
     private void count(Frame.Count count) {

@@ -235,13 +235,14 @@ public final class Sending {
 
     /** Tells a step's result that {@linkplain Replies#stepRan the step has run}, and returns that promise. */
     public long watchIfUnwanted(long vat, long resolver) {
+        long owner = replies.failures().get().ownerFor(vat);
         if (Names.maker(resolver) == self) {
             long result = exports.promiseOf(resolver);
-            replies.stepRan(result);
+            replies.stepRan(result, owner);
             return result;
         }
         // The vat has moved, and the resolver has stayed. A step's result is named just before its resolver.
-        handles.emit(clists.use(vat, resolver).handle, Handles.Order.FENCED, new MoveFrame.Observe(resolver));
+        handles.emit(clists.use(vat, resolver).handle, Handles.Order.FENCED, new MoveFrame.Observe(resolver, owner));
         return Names.of(Names.maker(resolver), Names.serial(resolver) - 1, Names.Kind.PROMISE);
     }
 
@@ -258,7 +259,7 @@ public final class Sending {
         Steps rest = call.steps().rest();
         Packing.Known known = packing.follow(vat, outcome);
         if (rest == null && outcome instanceof Outcome.Failure failure) {
-            replies.fail(call.reply(), failure);
+            replies.fail(call.reply(), vat, failure);
         } else if (rest == null) {
             replies.finish(call.reply(), vat, known, ran, isYounger);
         } else if (known.outcome() instanceof Outcome.Reference(long name)) {
@@ -278,6 +279,7 @@ public final class Sending {
             replies.credit(call.context().charge());
             replies.fail(
                     call.reply(),
+                    vat,
                     known.outcome() instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
         }
     }
@@ -325,8 +327,8 @@ public final class Sending {
 
     private void refuse(long vat, Result result, Outcome.Failure failure) {
         switch (result) {
-            case Result.Unused _ -> replies.fail(Reply.NONE, failure);
-            case Result.Returned(Reply reply) -> replies.fail(reply, failure.asRan());
+            case Result.Unused _ -> replies.fail(Reply.NONE, vat, failure);
+            case Result.Returned(Reply reply) -> replies.fail(reply, vat, failure.asRan());
             case Result.Awaited(long promise, boolean _) -> addBroken(vat, promise, failure);
             case Result.Held(long promise, int _) -> addBroken(vat, promise, failure);
         }

@@ -35,14 +35,17 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
     }
 
     /** Notes that the holder will never look. */
-    public void letGo(Entry entry, boolean mayRetry) {
+    public void letGo(long holder, Entry entry, boolean mayRetry) {
         if (entry.attention == Attention.OWED && entry.handle.weight > 0) {
-            tell(entry.handle, mayRetry ? Frame.Look.NEVER : Frame.Look.PERHAPS);
+            tell(
+                    entry.handle,
+                    mayRetry ? Frame.Look.NEVER : Frame.Look.PERHAPS,
+                    failures.get().ownerFor(holder));
         } else if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
             if (mayRetry && entry.via.length > 0) {
                 decide(entry, failure);
             } else {
-                failures.get().add(failure);
+                failures.get().add(holder, failure, 1);
             }
         }
         see(entry);
@@ -59,8 +62,8 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
         entry.attention = Attention.NONE;
     }
 
-    private void tell(Handle result, Frame.Look look) {
-        handles.emit(result, Handles.Order.LAZY, new Frame.Unseen(result.name, look, Via.NONE));
+    private void tell(Handle result, Frame.Look look, long owner) {
+        handles.emit(result, Handles.Order.LAZY, new Frame.Unseen(result.name, look, Via.NONE, 1, owner));
     }
 
     /**
@@ -72,7 +75,7 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
             failures.get().add(perhapsSeen(failure));
             see(entry);
         } else {
-            letGo(entry, mayRetry && entry.isUnresolved());
+            letGo(Names.NONE, entry, mayRetry && entry.isUnresolved());
         }
     }
 
@@ -89,7 +92,7 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
                 && (entry.waiters().isEmpty() || entry.kept > 0);
         entry.attention = stays ? Attention.OWED : Attention.NONE;
         if (stays && via.length > 0) {
-            tell(entry.handle, Frame.Look.NOT_YET);
+            tell(entry.handle, Frame.Look.NOT_YET, Names.NONE);
         }
     }
 
@@ -118,10 +121,13 @@ public record UnseenResults(Links links, Handles handles, Supplier<FailureList> 
                     && failures.get().addUndoneCall(unseen.target());
             long others = unseen.times() - (hasCall ? 1 : 0);
             if (others > 0) {
-                failures.get().add(failure, others);
+                failures.get().add(unseen.owner(), failure, others);
             }
         } else if (next != null && Names.isPromise(next.name)) {
-            handles.emit(next, Handles.Order.LAZY, new Frame.Unseen(next.name, unseen.look(), via, unseen.times()));
+            handles.emit(
+                    next,
+                    Handles.Order.LAZY,
+                    new Frame.Unseen(next.name, unseen.look(), via, unseen.times(), unseen.owner()));
         }
     }
 }

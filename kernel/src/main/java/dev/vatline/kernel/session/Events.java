@@ -142,7 +142,7 @@ public final class Events {
     private void letGo(Session session, long name, boolean isReleased) {
         Entry entry = Objects.requireNonNull(clists.edit(session.id, name));
         if (isReleased) {
-            unseen.letGo(entry, !entry.hasSeveralMentions());
+            unseen.letGo(session.id, entry, !entry.hasSeveralMentions());
         } else {
             unseen.holderEnded(entry, !entry.hasSeveralMentions());
         }

@@ -164,7 +164,9 @@ public enum Space {
     /** (vat, result): an outcome that was on its way to an abandoned kernel, until the next repair. */
     KEPT_ANSWERS(81),
     /** (peer, last sequence number): one of the latest stretches that this kernel has skipped on the link to it. */
-    SKIPS(82);
+    SKIPS(82),
+    /** (vat, hash of a failure): the id of the listed failure that keeps no call, and moves with that vat. */
+    OWNED_FAILURES(83);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -4,6 +4,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
@@ -11,12 +12,15 @@ import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Places;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Replies;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
+import dev.vatline.wire.session.Fingerprint;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,11 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The failures that nobody observed, until an operator dismisses them. A failed turn's message is kept with it, so that it
- * can be sent again.
+ * can be sent again. A failure with no message is one row for all that are alike. Either kind moves with its vat.
  */
 public final class Failures implements FailureList {
     private static final int TEXT_CHARACTERS = 2000;
     private static final int RECENT_KINDS = 256;
+    private static final int STEP_ROWS = 256;
 
     /** If the message was kept, it is a continuation of {@code vat} with the failure's id. */
     public record Row(long vat, Unobserved failure) {
@@ -57,7 +62,10 @@ public final class Failures implements FailureList {
     private final Table<Row> rows;
     private final Table<Row> undone;
 
-    /** The ids of recent failures that have no message. A flood of refused sends then only counts up one row. */
+    /** The ids of those that have a vat and no message, by that vat and their {@link #hash}. */
+    private final Table<Long> owned;
+
+    /** The ids of recent failures that have neither. A flood of refused sends then only counts up one row. */
     private final Map<Outcome.Failure, Long> recent = new HashMap<>();
 
     public Failures(Store store, Vats vats, MoveTables moves, Continuations continuations, Protocol protocol) {
@@ -70,6 +78,7 @@ public final class Failures implements FailureList {
         places = protocol.places;
         rows = store.table(Space.FAILURES, Row::write, Row::read);
         undone = store.table(Space.UNDONE_CALLS, Row::write, Row::read);
+        owned = store.table(Space.OWNED_FAILURES, (id, out) -> out.name(id), Decoder::name);
     }
 
     /** All of them, oldest first. */
@@ -100,6 +109,9 @@ public final class Failures implements FailureList {
         }
         rows.remove(0, id);
         continuations.drop(row.vat, id);
+        if (isOwned(row) && Objects.equals(owned.peek(row.vat, hash(row.failure.failure())), id)) {
+            owned.remove(row.vat, hash(row.failure.failure()));
+        }
         return true;
     }
 
@@ -127,20 +139,98 @@ public final class Failures implements FailureList {
     }
 
     @Override
-    public void add(Outcome.Failure whole, long times) {
+    public long ownerFor(long holder) {
+        return mayOwn(holder) && store.version() >= Versions.V6 ? holder : Names.NONE;
+    }
+
+    @Override
+    public void add(long vat, Outcome.Failure whole, long times) {
         Outcome.Failure failure = brief(whole);
-        Row same = rows.peek(0, recent.getOrDefault(failure, Names.NONE));
-        if (same != null) {
-            Unobserved first = same.failure;
-            Unobserved more =
-                    new Unobserved(first.id(), first.timeMillis(), "", Names.NONE, failure, first.times() + times);
-            rows.put(0, first.id(), new Row(Names.NONE, more));
+        long owner = ownerFor(vat);
+        int home = owner == Names.NONE ? store.kernel() : protocol.homes.kernelOf(owner);
+        if (home != store.kernel() && !protocol.links.isAbandoned(home)) {
+            protocol.handover.sendAfter(owner, new MoveFrame.Failed(owner, failure, times));
+        } else if (home != store.kernel() || !vats.isOpen(owner) || !addOwned(owner, failure, times)) {
+            addUnowned(failure, times);
+        }
+    }
+
+    /** Whether a vat has failures that {@link #handOver} would give. */
+    public boolean hasOwned(long vat) {
+        return owned.minors(vat, 0, 1).length > 0;
+    }
+
+    /** Removes some of a leaving vat's failures that keep no call, and returns their rows. */
+    public List<MoveFrame.CopiedRow> handOver(long vat) {
+        List<MoveFrame.CopiedRow> page = new ArrayList<>();
+        for (long hash : owned.minors(vat, 0, STEP_ROWS)) {
+            long id = Objects.requireNonNull(owned.remove(vat, hash));
+            Row row = Objects.requireNonNull(rows.remove(0, id));
+            page.add(new MoveFrame.CopiedRow(Key.toBytes(Space.FAILURES, 0, id), store.encode(row, Row::write)));
+        }
+        return page;
+    }
+
+    /** Writes or deletes the row of a failure whose vat does not run here. */
+    public void putCopy(Key key, byte @Nullable [] bytes) {
+        rows.putEncoded(key, bytes);
+        Row row = rows.peek(0, key.minor());
+        if (row != null && isOwned(row) && ownerFor(row.vat) != Names.NONE) {
+            owned.put(row.vat, hash(row.failure.failure()), key.minor());
+        }
+    }
+
+    private boolean mayOwn(long holder) {
+        return holder != Names.NONE
+                && Names.kind(holder) == Names.Kind.RECORD
+                && !Names.isSystemVat(holder)
+                && !vats.isSession(holder);
+    }
+
+    private static boolean isOwned(Row row) {
+        return row.vat != Names.NONE && row.failure.object() == Names.NONE;
+    }
+
+    /** Returns false, having done nothing, if another of the vat's failures has the same hash. */
+    private boolean addOwned(long vat, Outcome.Failure failure, long times) {
+        Long id = owned.peek(vat, hash(failure));
+        if (id != null) {
+            return countUp(id, failure, times);
+        }
+        long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
+        Unobserved first = new Unobserved(store.fresh(Names.Kind.RECORD), timeMillis, "", Names.NONE, failure, times);
+        owned.add(vat, hash(failure), add(new Row(vat, first)));
+        return true;
+    }
+
+    private void addUnowned(Outcome.Failure failure, long times) {
+        if (countUp(recent.getOrDefault(failure, Names.NONE), failure, times)) {
             return;
         }
         if (recent.size() == RECENT_KINDS) {
             recent.clear();
         }
-        recent.put(failure, add(describe(Names.NONE, Names.NONE, whole, times)));
+        recent.put(failure, add(describe(Names.NONE, Names.NONE, failure, times)));
+    }
+
+    /** Returns false if no row of this id has that failure. */
+    private boolean countUp(long id, Outcome.Failure failure, long times) {
+        Row same = rows.peek(0, id);
+        if (same == null || !same.failure.failure().equals(failure)) {
+            return false;
+        }
+        rows.put(
+                0,
+                id,
+                new Row(
+                        same.vat,
+                        new Unobserved(
+                                id, same.failure.timeMillis(), "", Names.NONE, failure, same.failure.times() + times)));
+        return true;
+    }
+
+    private long hash(Outcome.Failure failure) {
+        return Fingerprint.hash(store.encode(failure, Outcome::write)) >>> 2;
     }
 
     /** Records a failed step, and keeps its message. */

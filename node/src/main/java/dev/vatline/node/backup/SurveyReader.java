@@ -4,11 +4,11 @@ import dev.vatline.kernel.Surveyor;
 import dev.vatline.kernel.examine.PagedList;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.order.Survey;
-import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.peer.Records;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. Those and the survey overflow to temporary files. */
@@ -51,11 +51,9 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     @Override
     public void finish(int kernel) {
-        if (Surveyor.isInTransit(rows(kernel))) {
-            throw new InTransit("a vat is moving to or from kernel " + kernel);
-        }
-        if (LinkSurvey.isDraining(rows(kernel))) {
-            throw new InTransit("kernel " + kernel + " is still going through what it had for the abandoned kernels");
+        Optional<String> obstacle = Surveyor.obstacle(kernel, rows(kernel));
+        if (obstacle.isPresent()) {
+            throw new InTransit(obstacle.get());
         }
         if (!surveyor.read(kernel, rows(kernel))) {
             throw new BackupException("kernel " + kernel + " has not abandoned the same kernels as the others");

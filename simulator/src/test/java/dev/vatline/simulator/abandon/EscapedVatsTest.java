@@ -34,8 +34,6 @@ class EscapedVatsTest {
 
         /** What the gift's resolver was used for. */
         Promise<Long> thanks();
-
-        Promise<Void> flood(Teller other);
     }
 
     record Gift(Teller object, Promise<Long> promise, Resolver<Long> resolver) {}
@@ -62,14 +60,6 @@ class EscapedVatsTest {
         @Override
         public Promise<Long> thanks() {
             return thanks.removeFirst();
-        }
-
-        @Override
-        public Promise<Void> flood(Teller other) {
-            for (int call = 0; call < 100; call++) {
-                var _ = other.tell(call);
-            }
-            return Promise.done();
         }
 
         @Override
@@ -286,22 +276,6 @@ class EscapedVatsTest {
         assertThat(site.client.await(teller.thanks())).isEqualTo(9);
         site.world.settle();
         site.tools.assertFinished(false);
-    }
-
-    @Test
-    void itGetsAnAnswerThatLiesBehindALongBacklog() {
-        awaitAndLeave(6, 6, 4);
-        Teller lost = site.client.await(site.client.create(
-                "lost", Teller.class, Blueprint.of(SlowTeller.class).onKernel(6)));
-        site.world.isolate("south");
-        for (int turn = 0; turn < 300; turn++) {
-            site.client.await(teller.flood(lost));
-        }
-        tell();
-
-        site.abandonTheSouth();
-
-        assertThat(heard()).containsExactlyInAnyOrder("given 5", "kept 5", "awaited 5");
     }
 
     @Test
