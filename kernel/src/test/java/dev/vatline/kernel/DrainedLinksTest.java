@@ -45,7 +45,7 @@ class DrainedLinksTest {
         long ear = script.vat("ear", LOST);
         long stayer = script.vat("stayer", LOST);
         Act.MakePromise dam = script.client.makePromise();
-        script.on("listen", play -> play.await(play.call(play.argument(0), "ask"), value("heard")));
+        script.on("listen", play -> play.await(play.call(play.argument(0), value("ask")), value("heard")));
         script.on("ask", play -> play.returns(new Outcome.Data(value("5"))));
         long teller = script.vat("teller", 0);
         script.client.ask(ear, "listen", dam.promise());
