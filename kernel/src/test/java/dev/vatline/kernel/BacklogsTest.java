@@ -170,6 +170,27 @@ class BacklogsTest {
         assertThat(count(machine, Space.PARKED)).isZero();
     }
 
+    @Test
+    void aNewLeaderSpreadsManySmallTasksOverSeveralStepsThoughNoTimePasses() {
+
+        long[] vats = IntStream.range(0, 2000)
+                .mapToLong(number -> script.vat("vat-" + number, 2))
+                .toArray();
+        Machine machine = script.rig.machines.get(2);
+        machine.crawl();
+        Arrays.stream(vats).forEach(vat -> client.tell(vat, "nothing"));
+        script.rig.clock.runFor(200);
+        machine.crash(10);
+        machine.crawlWithin(BUDGET_ROWS);
+        script.rig.clock.runFor(20);
+        assertThat(count(machine, Space.INBOXES)).isGreaterThan(1500);
+
+        machine.use(kernel -> kernel.work(4096));
+        script.settle();
+
+        assertThat(count(machine, Space.INBOXES)).isZero();
+    }
+
     private void relayManyCalls() {
         long carol = script.vat("carol", 2);
         long bob = script.vat("bob", 0);

@@ -254,7 +254,22 @@ public final class MapLeader {
                 records.begun(),
                 held,
                 reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty(),
-                register);
+                register,
+                roll.hasNewFolder(node) ? Optional.of(wholeMovesOpenTo(node)) : Optional.empty());
+    }
+
+    /** Those whose other targets are mostly known to be on their own folders. One that this leader has not heard may not be. */
+    private List<Integer> wholeMovesOpenTo(int node) {
+        return latest.map().kernels().stream()
+                .filter(seat -> seat.replicas().contains(node)
+                        && seat.leaving().size() >= seat.replicas().size())
+                .filter(seat -> 2
+                                * seat.replicas().stream()
+                                        .filter(each -> reporters.contains(each) && !roll.hasNewFolder(each))
+                                        .count()
+                        > seat.replicas().size())
+                .map(Seat::kernel)
+                .toList();
     }
 
     /** Lists vats that a kernel has given to another. */

@@ -155,14 +155,18 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         return witnesses.allowFounding(charter, group) && (group == Charter.KEEPERS || isAnsweredFor(group));
     }
 
+<<<<<<< HEAD
     /** See {@link OwnFolder#id}. */
     public Optional<Long> folderId() {
         return folder.id();
     }
 
     /** Whether to open a replica. A kernel whose replicas all move could otherwise reach a wrong folder while the map is away. */
+=======
+    /** Whether to open a replica. A kernel whose replicas all move could otherwise reach wrong folders while the map is away. */
+>>>>>>> 0022dcf6 (wip)
     public boolean mayOpen(Seat seat) {
-        return folder.isAccepted()
+        return folder.mayTakeWholeMove(seat.kernel())
                 || seat.kernel() == Charter.KEEPERS
                 || seat.leaving().size() < seat.replicas().size()
                 || seat.leaving().contains(self.id());
@@ -268,7 +272,8 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                     byte[] begun,
                     List<Progress> held,
                     Optional<Boolean> isFolderAccepted,
-                    Optional<Long> receipt) -> {
+                    Optional<Long> receipt,
+                    Optional<List<Integer>> mayArrive) -> {
                 self.setAllKeepersUp(hasAllKeepers);
                 if (term != keepersTerm || unansweredCheckIns > 1) {
                     keepersTerm = term;
@@ -289,6 +294,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 receipt.ifPresent(register::takeReceipt);
                 peers.testify(register.testify(pasts.echoes()));
                 isNews |= isFolderAccepted.map(folder::hear).orElse(false);
+                isNews |= folder.allow(mayArrive.orElse(List.of()));
                 if (isProven && version >= self.charter().version()) {
                     isNews |= witnesses.keepersKnow(self.map().kernels().size());
                 }

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
 import dev.vatline.platform.Loop;
+import java.util.List;
 import java.util.Optional;
 
 /** The random id of this node's data folder, and what the keepers last said of it. See {@link FolderIds}. */
@@ -15,6 +16,9 @@ public final class OwnFolder {
     private final long id;
     private boolean isSaved;
     private volatile boolean isAccepted;
+
+    /** The whole moves in which this folder is of a minority. It is not saved, since other targets may change while this node is down. */
+    private volatile List<Integer> allowed = List.of();
 
     /** Blocks. A folder that has no id is given {@code random}. */
     public OwnFolder(Loop loop, Storage storage, long random) {
@@ -35,9 +39,16 @@ public final class OwnFolder {
         return isSaved ? Optional.of(id) : Optional.empty();
     }
 
-    /** Any loop may ask. */
-    boolean isAccepted() {
-        return isAccepted;
+    /** Whether it may open a kernel whose replicas are all moving. Any loop may ask. */
+    boolean mayTakeWholeMove(int kernel) {
+        return isAccepted || allowed.contains(kernel);
+    }
+
+    /** Takes the keepers' list of such kernels for a folder that is not accepted, and returns whether it is news. */
+    boolean allow(List<Integer> kernels) {
+        boolean isNews = !kernels.equals(allowed);
+        allowed = kernels;
+        return isNews;
     }
 
     /** Takes the keepers' word, and returns whether it is news. */
