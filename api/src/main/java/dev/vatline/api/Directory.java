@@ -17,9 +17,16 @@ public interface Directory {
      * A reference to a service: workers or an HTTP address outside the cluster. Calls in one lane, such as an account's, run one
      * at a time, and different lanes run side by side. A {@link #lookup} of a service gives the lane {@code ""}.
      *
-     * <p>Only calls on one reference are in order, so keep it. Those on two results of this method can pass each other.
+     * <p>A vat or a client gets the same reference for as long as it holds it or has calls on their way to the service. So its
+     * calls in one lane run in the order sent. That reference is given even if it is broken: see {@link #renewService}.
      */
     <T extends Remote> T service(String name, Class<T> type, String lane);
+
+    /**
+     * A new reference for a lane, which {@link #service} gives from now on. Use it once the earlier one has broken, as after
+     * {@code ServiceFull}, and later calls may run without the ones that failed. Calls on the two references have no order.
+     */
+    <T extends Remote> T renewService(String name, Class<T> type, String lane);
 
     /** Fails with {@code VatExists} if the name is taken. If the constructor throws, the name stays free. */
     <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint);

@@ -106,6 +106,11 @@ public final class Client implements Directory, AutoCloseable {
     }
 
     @Override
+    public <T extends Remote> T renewService(String name, Class<T> type, String lane) {
+        return new Lookup(name, lane).ask(() -> directory.renewService(name, type, lane), session.scope);
+    }
+
+    @Override
     public <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint) {
         return directory.create(name, type, blueprint);
     }

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.values.PlainValues;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.LaneName;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -56,7 +57,9 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
         String method = Values.methodOf(message);
         boolean isServing =
                 method.equals(WorkerDesk.EXCHANGE) && names.stream().anyMatch(name -> name.startsWith(SERVE));
-        return matches(methods, method) || isServing ? null : "this token may not call " + Values.quote(method);
+        return matches(methods, method) || isServing || method.equals(LaneName.FLUSH)
+                ? null
+                : "this token may not call " + Values.quote(method);
     }
 
     /** Whether a message to a host asks by name for a vat or a lane that it may not have. */

@@ -2,6 +2,7 @@ package dev.vatline.values;
 
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
+import dev.vatline.values.service.LaneName;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.BitSet;
@@ -127,4 +128,9 @@ public interface Scope {
 
     /** Hears of the components of a promise's value that its declared type lacks. They are skipped unless this throws. */
     default void foundInResult(Object record, List<Unknown> components) {}
+
+    /** The reference that this caller has for a lane. It asks the {@code question} if it has none, or {@code renews} it. */
+    default NameHandle lane(LaneName lane, boolean renews, Supplier<NameHandle> question) {
+        return question.get();
+    }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.wire;
 
 import dev.vatline.base.Names;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ public sealed interface Act {
      * before the cut. If the connection is still cut, the next send is refused and breaks it again.
      */
     record Renew(long reference) implements OfVat {}
+
+    /**
+     * Lets the vat's later turns find a reference by a label, for as long as the vat holds it. The label does not keep the
+     * reference, and is taken from any other that has it. From cluster version 6 on.
+     */
+    record Label(long reference, UUID label) implements OfVat {}
 
     /** Saves the fields of the turn's object, or of one that the turn made. */
     record Save(long object, Value state) implements OfVat {}

@@ -33,6 +33,11 @@ public record Trace(long traceHigh, long traceLow, long parentSpan, int flags, i
         return new Trace(traceHigh, traceLow, span, flags, depth + 1);
     }
 
+    /** The value of a W3C {@code traceparent} header. */
+    public String toHeader() {
+        return "00-%016x%016x-%016x-%02x".formatted(traceHigh, traceLow, parentSpan, flags);
+    }
+
     public void write(Encoder out) {
         out.number(traceHigh).number(traceLow).number(parentSpan).tag(flags).number(depth);
     }

@@ -120,6 +120,7 @@ public final class GraphScan {
                     UNREPORTED,
                     LAST_REPAIR,
                     KEPT_ANSWERS,
+                    LABELS,
                     UNDONE_CALLS,
                     WHEREABOUTS,
                     DEPARTED_OBJECTS,

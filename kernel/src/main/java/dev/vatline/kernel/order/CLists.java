@@ -34,6 +34,8 @@ public final class CLists {
 
     public SettledListener whenSettled = (holder, promise) -> {};
 
+    public final Labels labels;
+
     final Drops drops = new Drops(this::addLot);
 
     private final Store store;
@@ -51,6 +53,7 @@ public final class CLists {
         this.store = store;
         this.handles = handles;
         entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry);
+        labels = new Labels(store, entries);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
                 (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),
@@ -196,11 +199,13 @@ public final class CLists {
         entry.outcome = outcome;
         settled++;
         mention(holder, outcome.references());
+        labels.handOver(holder, entry);
         whenSettled.settled(holder, entry.handle.name);
         doubt(holder, entry.handle.name);
     }
 
     void remove(long holder, Entry entry) {
+        labels.remove(holder, entry);
         entries.remove(holder, entry.handle.name);
         objects -= Names.isPromise(entry.handle.name) ? 0 : 1;
         if (entry.outcome != null) {
@@ -211,7 +216,9 @@ public final class CLists {
 
     /** Replaces or removes an entry of a vat that does not run here. Nothing else changes with it. */
     void putCopy(long vat, long name, @Nullable Entry entry) {
-        count(entries.remove(vat, name), -1);
+        Entry before = entries.remove(vat, name);
+        count(before, -1);
+        labels.replaceCopy(vat, before, entry);
         if (entry != null) {
             count(entries.add(vat, name, entry), 1);
         }

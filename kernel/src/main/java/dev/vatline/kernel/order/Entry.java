@@ -10,6 +10,7 @@ import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a c-list: what one holder knows of one object, resolver or promise. */
@@ -39,6 +40,9 @@ public final class Entry {
     }
 
     private static final Attention[] ATTENTIONS = Attention.values();
+
+    /** Stands where a count would, so an entry with no label has the form that it had before version 6. */
+    private static final long LABEL_FOLLOWS = -1;
 
     final Handle handle;
 
@@ -96,6 +100,10 @@ public final class Entry {
 
     /** For the resolver of a step's result: its place's {@link Place#tailCalls}, which stays behind if the vat moves. */
     int tailCalls;
+
+    /** See {@link Labels}. */
+    @Nullable
+    UUID label;
 
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;
@@ -224,12 +232,11 @@ public final class Entry {
 
     void write(Encoder out) {
         handle.write(out);
-        out.number(mentions)
-                .number(lastFrame)
-                .number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0))
-                .number(kept)
-                .number(keeper)
-                .optional(cut, Outcome::write);
+        out.number(mentions).number(lastFrame).number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0));
+        if (label != null) {
+            out.number(LABEL_FOLLOWS).number(label.getMostSignificantBits()).number(label.getLeastSignificantBits());
+        }
+        out.number(kept).number(keeper).optional(cut, Outcome::write);
         if (Names.isPromise(handle.name)) {
             out.name(ticket)
                     .number(calls)
@@ -252,6 +259,10 @@ public final class Entry {
         entry.origin = originAndLingering / 2 + Homes.NOWHERE;
         entry.isLingering = originAndLingering % 2 == 1;
         entry.kept = in.number();
+        if (entry.kept == LABEL_FOLLOWS) {
+            entry.label = new UUID(in.number(), in.number());
+            entry.kept = in.number();
+        }
         entry.keeper = in.number();
         entry.cut = in.optional(Outcome::readFailure);
         if (Names.isPromise(entry.handle.name)) {

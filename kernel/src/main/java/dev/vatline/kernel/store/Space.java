@@ -166,7 +166,9 @@ public enum Space {
     /** (peer, last sequence number): one of the latest stretches that this kernel has skipped on the link to it. */
     SKIPS(82),
     /** (vat, hash of a failure): the id of the listed failure that keeps no call, and moves with that vat. */
-    OWNED_FAILURES(83);
+    OWNED_FAILURES(83),
+    /** (vat, first half of a label): the entry that has it. From version 6 on. */
+    LABELS(84);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

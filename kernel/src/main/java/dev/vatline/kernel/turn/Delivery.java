@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -125,6 +126,21 @@ public interface Delivery {
     /** Whether a call to an object of this turn's vat would need no other kernel, and would follow nothing that is under way. */
     default boolean isAtHand(long object) {
         return true;
+    }
+
+    /** Whether the turn may use {@link Act.Label}, which waits for cluster version 6. */
+    default boolean keepsLabels() {
+        return false;
+    }
+
+    /** The reference that the vat holds under a {@linkplain Act.Label label}, or {@link Names#NONE}. */
+    default long labelled(UUID label) {
+        return Names.NONE;
+    }
+
+    /** Whether a reference has a label, or has settled to an object that has. */
+    default boolean isLabelled(long reference) {
+        return false;
     }
 
     /** Whether this is the plain id of a step that still waits, and was saved before its vat sealed its timers. */

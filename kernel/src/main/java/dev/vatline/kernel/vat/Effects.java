@@ -16,6 +16,7 @@ import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +187,8 @@ public record Effects(
             case Act.RetryParked(String program) -> installed(program);
             case Act.OpenSession open -> openSession.accept(open);
             case Act.MoveVat move -> moveVat.accept(move);
+            case Act.Label(long reference, UUID label) ->
+                protocol.clists.labels.put(actor.vat(), protocol.clists.use(actor.vat(), reference), label);
             case Act.Locate(long object) -> protocol.sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {
                 Export export = protocol.exports.find(object);

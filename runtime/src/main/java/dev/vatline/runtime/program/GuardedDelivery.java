@@ -9,6 +9,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +171,23 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public String program() {
         return kernel.program();
+    }
+
+    @Override
+    public boolean keepsLabels() {
+        return kernel.keepsLabels();
+    }
+
+    @Override
+    public long labelled(UUID label) {
+        requireHeadroom();
+        return read(() -> kernel.labelled(label));
+    }
+
+    @Override
+    public boolean isLabelled(long reference) {
+        // This is asked after the program's code has returned.
+        return read(() -> kernel.isLabelled(reference));
     }
 
     @Override

@@ -9,10 +9,13 @@ import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.base.Versions;
+import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
@@ -21,6 +24,7 @@ import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.values.service.WorkerDesk.Notice;
 import dev.vatline.values.service.WorkerDesk.Report;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,8 +50,14 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private static final long SLOWEST_TICK_MILLIS = 15_000;
     private static final int PAGE_ROWS = 1000;
 
+    /** More than one vat can accept, and few enough that JavaScript reads a number exactly until the year 2255. */
+    private static final int NUMBERS_A_MILLISECOND = 1000;
+
     /** @param cluster that accepted it, which only release 0.4.0 reads */
     record Call(Resolver<Object> answer, long weight, long cluster) {}
+
+    /** A call as its sender made it. */
+    record Message(long number, UUID id, Packed message) {}
 
     record Next(long number, long sinceMillis) {}
 
@@ -59,13 +69,16 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private final Table<String, Long> lastInLane = table();
 
     /** Apart from the calls, so that only a hand-out reads a large one. */
-    private final Table<Long, Job> messages = table();
+    private final Table<Long, Message> messages = table();
+
+    /** The W3C {@code traceparent} of each call that is in a trace. From cluster version 6 on. */
+    private final Table<Long, String> traces = table();
 
     private final Table<Long, Head> ready = table();
     private final Table<Long, Head> running = table();
     private final Table<Long, Head> resting = table();
 
-    /** When each call's last rest began. With zero or no row, it lasts only until its timer. */
+    /** When each call's last rest began, or later by what its receiver asked to add. With zero or no row, it lasts only until its timer. */
     private final Table<Long, Long> restsBegun = table();
 
     /** The lane objects that have had a call refused, and may not have heard yet. */
@@ -163,6 +176,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     @Override
+    public Promise<Void> flush() {
+        return Promise.done();
+    }
+
+    @Override
     public void hasBroken(long source) {
         breaking.remove(source);
     }
@@ -182,7 +200,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             return;
         }
         Call call = new Call(answer, weigh(message), ServiceProgram.cluster().fingerprint());
-        lastNumber++;
+        // A number is also a position in a lane, so it must pass those of an earlier service or cluster.
+        Delivery delivery = ServiceProgram.scope().delivery();
+        lastNumber = Math.max(lastNumber + 1, delivery.timeMillis() * NUMBERS_A_MILLISECOND);
+        Trace trace = delivery.trace();
+        if (trace != null && ServiceProgram.cluster().clusterVersion() >= Versions.V6) {
+            traces.put(lastNumber, trace.toHeader());
+        }
         Long ahead = lastInLane.get(lane);
         if (ahead == null) {
             makeReady(lastNumber, Head.of(lane, millis()));
@@ -191,7 +215,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
         lastInLane.put(lane, lastNumber);
         calls.put(lastNumber, call);
-        messages.put(lastNumber, new Job(lastNumber, key, message));
+        messages.put(lastNumber, new Message(lastNumber, key, message));
         waitingCalls++;
         waitingBytes += call.weight;
         if (nextTick == null) {
@@ -326,12 +350,17 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 continue;
             }
 
-            Job job = Objects.requireNonNull(messages.get(row.key()));
-            weight += weigh(job.message());
+            Message job = Objects.requireNonNull(messages.get(row.key()));
+            weight += weigh(job.message()) + 3L * row.value().lane().length();
             if (Lane.fitsABatch(job.message().unpack(ServiceProgram.scope()))) {
                 running.put(row.key(), row.value().givenTo(worker));
                 runningCalls++;
-                jobs.add(job);
+                jobs.add(new Job(
+                        job.number,
+                        job.id,
+                        job.message,
+                        Optional.of(row.value().lane()),
+                        Optional.ofNullable(traces.get(job.number))));
             } else {
                 // A node with a larger heap accepted it.
                 answer(row.key(), row.value(), Unattempted.tooLarge());
@@ -353,7 +382,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                         held.failed(
                                 failure.certainty() != Failure.Certainty.NOT_RUN,
                                 failure.type() + ": " + failure.message()),
-                        policy.delayMillisAfter(held.attempts()));
+                        Math.clamp(
+                                HttpStatus.pauseMillis(failure),
+                                policy.delayMillisAfter(held.attempts()),
+                                policy.longestDelay().toMillis()));
             }
             return;
         }
@@ -440,7 +472,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             giveUp(number, failed);
         } else {
             resting.put(number, failed);
-            restsBegun.put(number, delayMillis == 0 ? 0 : millis());
+            long askedMillis = delayMillis - policy.delayMillisAfter(failed.attempts());
+            restsBegun.put(number, delayMillis == 0 ? 0 : millis() + askedMillis);
             at(Instant.ofEpochMilli(millis() + delayMillis)).retry(number);
         }
     }
@@ -491,6 +524,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         Call call = Objects.requireNonNull(calls.get(number));
         calls.remove(number);
         messages.remove(number);
+        if (traces.containsKey(number)) {
+            traces.remove(number);
+        }
         if (!head.trouble().isEmpty()) {
             restsBegun.remove(number);
         }

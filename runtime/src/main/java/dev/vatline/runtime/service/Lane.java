@@ -12,6 +12,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.LaneName;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -45,6 +46,8 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         } else if (method.equals(BREAK)) {
             breakOff();
             return Outcome.Data.NOTHING;
+        } else if (method.equals(LaneName.FLUSH)) {
+            return Outcomes.of(behindItsCalls().flush(), scope);
         } else if (broken.containsKey("")) {
             return Unattempted.behindARefusal();
         } else if (message.references().length > WorkerDesk.MOST_REFERENCES
@@ -76,10 +79,14 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     @Override
     public void breakOff() {
         broken.put("", true);
+        behindItsCalls().hasBroken(ServiceProgram.scope().delivery().object());
+    }
+
+    /** The queue, for a message that must follow every call that this has passed on. */
+    private Service behindItsCalls() {
         renew(service);
         Service receipt = receipts.get("");
-        Service queue = receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
-        queue.hasBroken(ServiceProgram.scope().delivery().object());
+        return receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
     }
 
     private boolean isQueueAtHand(TurnScope scope) {

@@ -41,6 +41,9 @@ public interface Service extends Remote {
     /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
     Service receipt();
 
+    /** From a {@link Lane}, behind the calls that it has passed on. From cluster version 6 on. */
+    Promise<Void> flush();
+
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);
 

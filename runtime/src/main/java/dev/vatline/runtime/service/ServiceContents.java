@@ -1,12 +1,16 @@
 package dev.vatline.runtime.service;
 
+import dev.vatline.values.service.LaneName;
+
 /** Where a service's vat has its callers' calls, for one who reads a backup. All else in that vat is its own bookkeeping. */
 public final class ServiceContents {
     private ServiceContents() {}
 
     /** Whether a call to an object of this class is a caller's own. */
     public static boolean isCallers(String className, String method) {
-        return className.equals(Lane.class.getSimpleName()) && !method.equals(Service.AnyMethod.BREAK);
+        return className.equals(Lane.class.getSimpleName())
+                && !method.equals(Service.AnyMethod.BREAK)
+                && !method.equals(LaneName.FLUSH);
     }
 
     /** Whether it has a caller's call packed among its arguments. */

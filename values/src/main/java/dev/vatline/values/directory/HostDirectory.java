@@ -5,12 +5,14 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.SavedNames;
 import dev.vatline.values.Scope;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.LaneName;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +39,16 @@ public final class HostDirectory implements Directory {
 
     @Override
     public <T extends Remote> T service(String name, Class<T> type, String lane) {
-        return Promise.of(desk.service(name, lane, ownProgram)).as(type);
+        return References.proxy(scope.lane(new LaneName(name, lane), false, () -> askForLane(name, lane)), type);
+    }
+
+    @Override
+    public <T extends Remote> T renewService(String name, Class<T> type, String lane) {
+        return References.proxy(scope.lane(new LaneName(name, lane), true, () -> askForLane(name, lane)), type);
+    }
+
+    private NameHandle askForLane(String name, String lane) {
+        return Objects.requireNonNull(References.handleOf(desk.service(name, lane, ownProgram)));
     }
 
     @Override

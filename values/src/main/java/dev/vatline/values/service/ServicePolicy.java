@@ -47,7 +47,7 @@ public record ServicePolicy(
         public Endpoint {
             require(
                     isPlainUrl(url),
-                    "the address must be an http or https URL of up to 2000 characters, with no user or password");
+                    "the address must be an http or https URL of up to 2000 characters, with no user or password, and a host of ASCII letters, digits, - and . (use xn-- for other letters)");
             require(
                     credentials.orElse("none").matches("[\\w-]{1,100}"),
                     "the credentials' name can have only letters, digits, _ and -");

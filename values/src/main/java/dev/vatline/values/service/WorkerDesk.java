@@ -25,8 +25,14 @@ public interface WorkerDesk extends Remote {
     /** The most that the jobs or reports of one message weigh, unless there is only one. */
     int BATCH_BYTES = 1 << 20;
 
-    /** A call to attempt. Its {@code id} is the idempotency key. */
-    record Job(long number, UUID id, Packed message) {}
+    /**
+     * A call to attempt.
+     *
+     * @param number higher than that of every earlier call of its lane
+     * @param id the idempotency key
+     * @param lane empty if a node of release 0.5.0 leads the service
+     */
+    record Job(long number, UUID id, Packed message, Optional<String> lane, Optional<String> traceparent) {}
 
     /**
      * Jobs, and how to attempt them.

@@ -1,0 +1,85 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.wire.Outcome;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a vat's references by their {@linkplain dev.vatline.wire.Act.Label labels}.
+ *
+ * <p>A label is part of one entry, so it moves and ends with that entry, and the table here is only an index. A promise
+ * hands its label to the object that it settles to, since the vat may keep only that object.
+ */
+public final class Labels {
+    private final Table<Entry> entries;
+    private final Table<Long> index;
+
+    Labels(Store store, Table<Entry> entries) {
+        this.entries = entries;
+        index = store.table(Space.LABELS, (name, out) -> out.name(name), Decoder::name);
+    }
+
+    /** The usable reference that has a label, or {@link Names#NONE}. */
+    public long find(long vat, UUID label) {
+        Long name = index.peek(vat, slotOf(label));
+        Entry entry = name == null ? null : entries.peek(vat, name);
+        return entry != null && label.equals(entry.label) && entry.isUsable() ? entry.handle.name : Names.NONE;
+    }
+
+    /** Whether a reference has a label, or is a promise that has settled to an object with one. */
+    public boolean covers(long vat, long name) {
+        Entry entry = index.size() == 0 ? null : entries.peek(vat, name);
+        return entry != null
+                && (entry.label != null
+                        || (entry.outcome instanceof Outcome.Reference(long object) && covers(vat, object)));
+    }
+
+    public void put(long vat, Entry entry, UUID label) {
+        remove(vat, entry);
+        Long earlier = index.put(vat, slotOf(label), entry.handle.name);
+        if (earlier != null) {
+            Objects.requireNonNull(entries.edit(vat, earlier)).label = null;
+        }
+        entry.label = label;
+        handOver(vat, entry);
+    }
+
+    /** Moves the label of a promise that has settled to an object. */
+    void handOver(long vat, Entry promise) {
+        UUID label = promise.label;
+        if (label != null && promise.outcome instanceof Outcome.Reference(long object)) {
+            put(vat, Objects.requireNonNull(entries.edit(vat, object)), label);
+        }
+    }
+
+    void remove(long vat, Entry entry) {
+        unindex(vat, entry);
+        entry.label = null;
+    }
+
+    /** Follows the copying of a moving vat's entries, which arrive in any order. */
+    void replaceCopy(long vat, @Nullable Entry before, @Nullable Entry after) {
+        if (before != null) {
+            unindex(vat, before);
+        }
+        if (after != null && after.label != null) {
+            index.put(vat, slotOf(after.label), after.handle.name);
+        }
+    }
+
+    private void unindex(long vat, Entry entry) {
+        if (entry.label != null && Objects.equals(index.peek(vat, slotOf(entry.label)), entry.handle.name)) {
+            index.remove(vat, slotOf(entry.label));
+        }
+    }
+
+    private static long slotOf(UUID label) {
+        return label.getMostSignificantBits() >>> 1;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.values.NameHandle;
+import dev.vatline.values.References;
+import dev.vatline.values.Values;
+import dev.vatline.values.service.LaneName;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/**
+ * Gives a vat one reference for each lane, so that E-order covers all its calls there. The kernel finds a reference that the vat
+ * holds by its label. A turn that calls one also saves a step that holds it until the service has those calls.
+ */
+final class TurnLanes {
+    /** The method of that step, which runs none of the program's code. */
+    private static final String FLUSHED = "service.flushed";
+
+    private final TurnScope scope;
+    private Map<LaneName, NameHandle> given = Map.of();
+    private Set<Long> asked = Set.of();
+
+    TurnLanes(TurnScope scope) {
+        this.scope = scope;
+    }
+
+    NameHandle find(LaneName lane, boolean renews, Supplier<NameHandle> question) {
+        Delivery delivery = scope.delivery();
+        if (!delivery.keepsLabels() || lane.service() == null || lane.lane() == null) {
+            return question.get();
+        } else if (!renews && given.containsKey(lane)) {
+            return given.get(lane);
+        } else if (given.isEmpty()) {
+            given = new HashMap<>();
+            asked = new HashSet<>();
+        }
+        UUID label = labelOf(lane);
+        long held = renews ? Names.NONE : delivery.labelled(label);
+        boolean isHeld = held != Names.NONE && !LaneName.foundNothing(delivery.settled(held));
+        NameHandle reference = isHeld ? scope.handle(held) : question.get();
+        if (!isHeld) {
+            scope.add(new Act.Label(reference.name(), label), 0);
+            asked.add(reference.name());
+        }
+        given.put(lane, reference);
+        return reference;
+    }
+
+    /** Adds the last of a turn's sends. */
+    void flush(List<Act> acts) {
+        Set<Long> called = Set.of();
+        for (Act act : acts) {
+            if (act instanceof Act.Send(long target, Value _, long _)
+                    && !Names.isHost(target)
+                    && (asked.contains(target) || scope.delivery().isLabelled(target))) {
+                called = called.isEmpty() ? new LinkedHashSet<>() : called;
+                called.add(target);
+            }
+        }
+        called.forEach(this::holdUntilFlushed);
+    }
+
+    private void holdUntilFlushed(long lane) {
+        long answer = scope.call(scope.handle(lane), Values.message(LaneName.FLUSH, List.of(), scope))
+                .name();
+        long[] awaited = {answer};
+        Delivery delivery = scope.delivery();
+        Value step = Step.withoutResult(Values.message(FLUSHED, List.of(untyped(answer), untyped(lane)), scope));
+        long id = delivery.freshStep(awaited, Act.Await.NEVER);
+        scope.add(new Act.Await(id, delivery.object(), step, awaited, 1, Act.Await.NEVER), step.sizeBytes());
+    }
+
+    private Remote untyped(long name) {
+        return References.proxy(scope.handle(name), Remote.class);
+    }
+
+    static boolean isFlushed(Delivery delivery) {
+        return delivery.isContinuation()
+                && delivery.message().references().length == 2
+                && Values.methodOf(delivery.message()).equals(FLUSHED);
+    }
+
+    /** A flush that failed is no news, since the calls before it tell their own fate. Looking keeps it from the operator's list. */
+    static Turn letGo(Delivery flushed) {
+        var _ = flushed.outcome(flushed.message().references()[0]);
+        return new Turn(List.of(), Outcome.Data.NOTHING);
+    }
+
+    /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */
+    private static UUID labelOf(LaneName lane) {
+        String text = lane.service() + "\0" + lane.lane();
+        ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * text.length());
+        chars.asCharBuffer().put(text);
+        try {
+            ByteBuffer digest =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(chars.array()));
+            return new UUID(digest.getLong(), digest.getLong());
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+}
