@@ -11,11 +11,11 @@ import dev.vatline.values.Scope;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,7 +47,7 @@ public final class Relay {
          *
          * @param done takes the outcome on any thread, and whether that is final
          */
-        Worker.Attempt post(ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done);
+        Worker.Attempt post(ServicePolicy.Endpoint endpoint, Job job, Value message, BiConsumer<Outcome, Boolean> done);
     }
 
     private final Loop loop;
@@ -126,7 +126,7 @@ public final class Relay {
             }
             return poster.post(
                     policy.endpoint().orElseThrow(),
-                    job.id(),
+                    job,
                     job.message().unpack(session.scope),
                     (outcome, isFinal) -> done.report(outcome, List.of(), isFinal));
         });

@@ -9,11 +9,14 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Relay;
 import dev.vatline.client.Worker;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.node.outbound.PostClient;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -24,7 +27,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
-import java.net.ProxySelector;
+import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -34,25 +37,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.hc.client5.http.ConnectTimeoutException;
-import org.apache.hc.client5.http.DnsResolver;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
-import org.apache.hc.client5.http.config.ConnectionConfig;
-import org.apache.hc.client5.http.config.RequestConfig;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.impl.classic.HttpClients;
-import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.core5.http.HttpEntity;
-import org.apache.hc.core5.http.config.Http1Config;
-import org.apache.hc.core5.http.io.SocketConfig;
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.util.TimeValue;
-import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +51,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the folder of the files that endpoints name
  */
 record HttpPoster(
-        CloseableHttpClient http,
-        ReplyMemory.Share replies,
-        ReplySpool spool,
-        Path credentials,
-        Scope scope,
-        String origin)
+        PostClient http, ReplyMemory.Share replies, ReplySpool spool, Path credentials, Scope scope, String origin)
         implements Relay.Poster {
     /** About what an attempt takes of the heap: its thread, its connection's buffers, and the start of its reply. */
     static final int ATTEMPT_BYTES = 64 << 10;
@@ -77,51 +61,16 @@ record HttpPoster(
     /** A reply of this size never waits behind larger ones. */
     private static final int SMALL_REPLY_BYTES = 8 << 10;
 
-    /** The library keeps the headers that follow a chunked body, and each can be as long as a whole head. */
-    private static final int MOST_TRAILERS = 16;
-
     private static final int REFUSED = 422;
+
+    /** Some servers would choose XML. The last part keeps one that labels JSON as text from answering 406. */
+    private static final String ACCEPTED = "application/json, application/problem+json, */*;q=0.1";
+
+    private static final String NEEDS_FILE =
+            "the node needs %s beside its key, not readable by every user, with one or more lines of ASCII such as `Name: value`";
 
     /** While it is being parsed, a reply can take 25 times its size. */
     private static final Object PARSING = new Object();
-
-    /** It tries each of a name's addresses, and repeats nothing by itself. Once it has connected, only an interrupt ends its waits. */
-    static CloseableHttpClient newClient(DnsResolver names) {
-        var heads = Http1Config.custom()
-                .setMaxLineLength(ReplyHead.MOST_BYTES)
-                .setMaxHeaderCount(MOST_TRAILERS)
-                .build();
-        var connections = PoolingHttpClientConnectionManagerBuilder.create()
-                .useSystemProperties()
-                .setDnsResolver(names)
-                .setConnectionFactory(ManagedHttpClientConnectionFactory.builder()
-                        .http1Config(heads)
-                        .responseParserFactory(_ -> ReplyHead::parse)
-                        .build())
-                .setMaxConnTotal(Integer.MAX_VALUE)
-                .setMaxConnPerRoute(Integer.MAX_VALUE)
-                .setDefaultSocketConfig(
-                        SocketConfig.custom().setSoTimeout(Timeout.DISABLED).build())
-                .setDefaultConnectionConfig(ConnectionConfig.custom()
-                        .setConnectTimeout(Timeout.ofSeconds(5))
-                        .setValidateAfterInactivity(TimeValue.ZERO_MILLISECONDS)
-                        .build())
-                .build();
-        return HttpClients.custom()
-                .setConnectionManager(connections)
-                .setProxySelector(ProxySelector.getDefault())
-                .setDefaultRequestConfig(RequestConfig.custom()
-                        .setAuthenticationEnabled(false)
-                        .setProtocolUpgradeEnabled(false)
-                        .build())
-                .evictIdleConnections(TimeValue.ofSeconds(5))
-                .disableAutomaticRetries()
-                .disableRedirectHandling()
-                .disableCookieManagement()
-                .disableContentCompression()
-                .disableConnectionState()
-                .build();
-    }
 
     /** An interrupt closes a virtual thread's socket. */
     private record Post(Thread thread, ReplyMemory.Part room) implements Worker.Attempt {
@@ -145,44 +94,34 @@ record HttpPoster(
 
     @Override
     public Worker.Attempt post(
-            ServicePolicy.Endpoint endpoint, UUID id, Value message, BiConsumer<Outcome, Boolean> done) {
+            ServicePolicy.Endpoint endpoint, Job job, Value message, BiConsumer<Outcome, Boolean> done) {
         ReplyMemory.Part room = replies.newPart();
-        return new Post(Thread.startVirtualThread(() -> attempt(endpoint, id, message, room, done)), room);
+        return new Post(Thread.startVirtualThread(() -> attempt(endpoint, job, message, room, done)), room);
     }
 
     private void attempt(
             ServicePolicy.Endpoint endpoint,
-            UUID id,
+            Job job,
             Value message,
             ReplyMemory.Part room,
             BiConsumer<Outcome, Boolean> done) {
-        HttpPost request = new HttpPost(endpoint.url());
+        byte[] body;
         try {
-            request.setEntity(new ByteArrayEntity(bodyOf(message).getBytes(StandardCharsets.UTF_8), null));
+            body = bodyOf(message).getBytes(StandardCharsets.UTF_8);
         } catch (RuntimeException error) {
             done.accept(Outcomes.notRun(error, origin), true);
             return;
         }
+        HttpPost request = PostClient.request(endpoint.url(), body);
         Optional<String> file = endpoint.credentials().map(name -> name + ".headers");
         if (file.isPresent() && !addHeaders(credentials.resolve(file.get()), request)) {
-            done.accept(
-                    failure(
-                            NOT_RUN,
-                            "NoCredentials",
-                            "the node needs %s beside its key, with lines such as `Name: value`, and not readable by every user"
-                                    .formatted(file.get())),
-                    false);
+            done.accept(failure(NOT_RUN, "NoCredentials", NEEDS_FILE.formatted(file.get())), false);
             return;
         }
-        request.setHeader("Content-Type", "application/json");
-        request.setHeader("Idempotency-Key", id.toString());
+        describe(job, request);
         try {
-            Reply reply = send(request, room);
-            done.accept(
-                    isFinal(reply.status)
-                            ? answer(reply)
-                            : failure(UNKNOWN, "HttpStatus", Integer.toString(reply.status)),
-                    isFinal(reply.status));
+            PostClient.Reply reply = http.send(request, (status, in) -> read(status, in, room));
+            done.accept(isFinal(reply.status()) ? answer(reply) : tryLater(reply), isFinal(reply.status()));
         } catch (ConnectException | ConnectTimeoutException | NoRouteToHostException | UnknownHostException _) {
             done.accept(failure(NOT_RUN, "Unreachable", "the node cannot connect to the address"), false);
         } catch (IOException | InterruptedException | RuntimeException error) {
@@ -190,27 +129,30 @@ record HttpPoster(
         }
     }
 
-    /** @param body or as much of it as is of use */
-    private record Reply(int status, byte[] body) {}
-
-    private Reply send(HttpPost request, ReplyMemory.Part room) throws IOException, InterruptedException {
-        try {
-            ClassicHttpResponse reply = http.executeOpen(null, request, null);
-            HttpEntity entity = reply.getEntity();
-            if (entity == null) {
-                return new Reply(reply.getCode(), new byte[0]);
-            }
-            InputStream in = entity.getContent();
-            byte[] body = in.readNBytes(SMALL_REPLY_BYTES);
-            if (body.length == SMALL_REPLY_BYTES && isFinal(reply.getCode())) {
-                body = spool.read(new SequenceInputStream(new ByteArrayInputStream(body), in), MOST_REPLY_BYTES, room);
-            }
-            return new Reply(reply.getCode(), body);
-        } finally {
-            // A reply that was read to its end has given its connection back. To close any other would read all the
-            // rest.
-            request.cancel();
+    private static void describe(Job job, HttpPost request) {
+        request.setHeader("Content-Type", "application/json");
+        if (!request.containsHeader("Accept")) {
+            request.setHeader("Accept", ACCEPTED);
         }
+        request.setHeader("Idempotency-Key", job.id().toString());
+        job.lane().ifPresent(lane -> {
+            request.setHeader(
+                    "Vatline-Lane",
+                    URLEncoder.encode(lane, StandardCharsets.UTF_8).replace("+", "%20"));
+            request.setHeader("Vatline-Position", job.number());
+        });
+        job.traceparent().ifPresent(trace -> request.setHeader("traceparent", trace));
+    }
+
+    private byte[] read(int status, InputStream in, ReplyMemory.Part room) throws IOException, InterruptedException {
+        byte[] start = in.readNBytes(SMALL_REPLY_BYTES);
+        return start.length == SMALL_REPLY_BYTES && isFinal(status)
+                ? spool.read(new SequenceInputStream(new ByteArrayInputStream(start), in), MOST_REPLY_BYTES, room)
+                : start;
+    }
+
+    private Outcome tryLater(PostClient.Reply reply) {
+        return Outcomes.rejection(HttpStatus.failure(reply.status(), reply.pause(), origin), origin);
     }
 
     private static boolean isFinal(int status) {
@@ -245,18 +187,20 @@ record HttpPoster(
                     .map(line -> line.split(":", 2))
                     .forEach(header -> checked.add(header[0].strip(), header[1].strip()));
             checked.forEach(header -> request.addHeader(header.getKey(), header.getValue()));
-            return true;
+            return !checked.isEmpty()
+                    && checked.entries().stream()
+                            .allMatch(header -> header.getValue().matches("[\\t -~]+"));
         } catch (IOException | RuntimeException _) {
             return false;
         }
     }
 
-    private Outcome answer(Reply reply) {
-        if (reply.body.length < SMALL_REPLY_BYTES) {
-            return parse(reply.status, reply.body);
+    private Outcome answer(PostClient.Reply reply) {
+        if (reply.body().length < SMALL_REPLY_BYTES) {
+            return parse(reply.status(), reply.body());
         }
         synchronized (PARSING) {
-            return parse(reply.status, reply.body);
+            return parse(reply.status(), reply.body());
         }
     }
 
@@ -276,11 +220,13 @@ record HttpPoster(
         }
     }
 
+    /** A problem in the form of RFC 9457 has a detail or a title in place of a message. */
     private Outcome refusal(Map<?, ?> fields) {
-        return failure(
-                THREW,
-                fields.get("type") instanceof String type ? type : "Refusal",
-                fields.get("message") instanceof String text ? text : "");
+        String message = Stream.of("message", "detail", "title")
+                .flatMap(name -> fields.get(name) instanceof String text ? Stream.of(text) : Stream.empty())
+                .findFirst()
+                .orElse("");
+        return failure(THREW, fields.get("type") instanceof String type ? type : "Refusal", message);
     }
 
     private Outcome failure(Failure.Certainty certainty, String type, String message) {

@@ -5,6 +5,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Relay;
 import dev.vatline.client.Worker;
 import dev.vatline.node.ServicePosts;
+import dev.vatline.node.outbound.PostClient;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import java.security.SecureRandom;
@@ -18,9 +19,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.apache.hc.client5.http.SystemDefaultDnsResolver;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.core5.io.CloseMode;
 import org.jspecify.annotations.Nullable;
 
 /** A node's own workers: an ordinary client for each of its services that has had calls to post lately, all on one loop. */
@@ -48,7 +46,7 @@ public final class PostWorkers implements ServicePosts.Workers {
     private final long heapBytes = Runtime.getRuntime().maxMemory();
     private final CallMemory calls = new CallMemory(heapBytes / 4, HttpPoster.ATTEMPT_BYTES, COPIES_OF_A_CALL);
     private final ReplyMemory replies = new ReplyMemory(Math.max(heapBytes / 32, HttpPoster.MOST_REPLY_BYTES));
-    private @Nullable CloseableHttpClient http;
+    private @Nullable PostClient http;
     private boolean isFinishing;
 
     @Override
@@ -86,13 +84,13 @@ public final class PostWorkers implements ServicePosts.Workers {
 
     @Override
     public void close() {
-        loop.execute(() -> Optional.ofNullable(http).ifPresent(client -> client.close(CloseMode.IMMEDIATE)));
+        loop.execute(() -> Optional.ofNullable(http).ifPresent(PostClient::close));
         loop.close();
     }
 
     private Running startWorker(Key key) {
         ServicePosts.Site node = Objects.requireNonNull(site);
-        http = http == null ? HttpPoster.newClient(SystemDefaultDnsResolver.INSTANCE) : http;
+        http = http == null ? new PostClient() : http;
         var options = ClientOptions.of(List.of(node.address().get()), null, node.token())
                 .onKernel(key.kernel);
         Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes())

@@ -5,10 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Worker;
+import dev.vatline.node.outbound.PostClient;
+import dev.vatline.node.outbound.ReplyHead;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Packed;
 import dev.vatline.values.Scope;
 import dev.vatline.values.ValueWriter;
+import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -18,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,12 +38,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.hc.client5.http.impl.InMemoryDnsResolver;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Posts to a socket of the test's own, which replies with exactly the bytes that it is told to. */
 class HttpPosterTest {
@@ -44,16 +55,25 @@ class HttpPosterTest {
     private static final Scope NO_REFERENCES = (Scope) Proxy.newProxyInstance(
             Scope.class.getClassLoader(), new Class<?>[] {Scope.class}, InvocationHandler::invokeDefault);
 
+    private static final String TRACE = "00-5b8aa5a2d2c872e8321cf37308d69df2-051581bf3cb55c13-01";
+
     @TempDir
     static Path spool;
+
+    @TempDir
+    static Path keys;
 
     private final List<String> bodies = new CopyOnWriteArrayList<>();
     private final AtomicInteger connections = new AtomicInteger();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
-    private final CloseableHttpClient http = HttpPoster.newClient(names);
+    private PostClient http = new PostClient(names, Duration.ofHours(1));
     private final ReplyMemory replies = new ReplyMemory(HttpPoster.MOST_REPLY_BYTES);
     private HttpPoster poster = newService();
+    private final List<String> headLines = new CopyOnWriteArrayList<>();
+    private String path = "";
+    private Optional<String> credentials = Optional.empty();
+    private Outcome.Failure lastFailure;
     private ServerSocket server;
     private volatile String reply = reply(200, "1");
 
@@ -201,8 +221,99 @@ class HttpPosterTest {
         assertThat(connections).hasValue(1);
     }
 
+    @Test
+    void aPostSaysWhereItsCallStandsAndWhatReplyItCanRead() {
+        post().ending.join();
+        assertThat(headLines)
+                .contains(
+                        "Host: bank.test:" + server.getLocalPort(),
+                        "Vatline-Lane: Zo%C3%AB%20%0D%0A1",
+                        "Vatline-Position: 7",
+                        "traceparent: " + TRACE,
+                        "Accept-Encoding: identity")
+                .anyMatch(line -> line.startsWith("Accept: application/json"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/ü/я?q=😀, /%C3%BC/%D1%8F?q=%F0%9F%98%80", "//a/../b%2Fc#part, //a/../b%2Fc", "?q=a+b, /?q=a+b"})
+    void anAddressIsSentAsItWasMeant(String given, String sent) {
+        path = given;
+        assertThat(post().ending.join()).isEqualTo("final value");
+        assertThat(headLines).first().isEqualTo("POST " + sent + " HTTP/1.1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " \r\n", "Authorization:\n", "X-User: Zoë"})
+    void credentialsThatAreEmptyOrCannotBeSentStopThePost(String file) throws IOException {
+        useCredentials(file);
+        assertThat(post().ending.join()).isEqualTo("NOT_RUN NoCredentials");
+        assertThat(connections).hasValue(0);
+    }
+
+    @Test
+    void credentialsCannotChangeHowABodyIsFramedOrEncoded() throws IOException {
+        useCredentials("X-Key: k\nContent-Length: 1\nTransfer-Encoding: chunked\nAccept-Encoding: gzip\n");
+        assertThat(post().ending.join()).isEqualTo("final value");
+        assertThat(headLines).contains("X-Key: k").noneMatch(line -> line.matches(".*(gzip|chunked)"));
+    }
+
+    @Test
+    void aRefusalInTheFormOfAProblemKeepsItsDetail() {
+        reply = reply(422, "{\"type\": \"/no-funds\", \"title\": \"No funds\", \"detail\": \"5 short\"}");
+        assertThat(post().ending.join()).isEqualTo("final THREW /no-funds");
+        assertThat(lastFailure.message()).isEqualTo("5 short");
+    }
+
+    @Test
+    void interimRepliesArePassedOver() {
+        reply = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n" + reply(200, "1");
+        assertThat(post().ending.join()).isEqualTo("final value");
+    }
+
+    @Test
+    void aPauseThatTheReceiverAsksForIsReported() {
+        reply = "HTTP/1.1 429 Slow Down\r\nRetry-After: 7\r\nContent-Length: 0\r\n\r\n";
+        assertThat(post().ending.join()).isEqualTo("UNKNOWN HttpStatus");
+        assertThat(HttpStatus.pauseMillis(Outcomes.toFailure(lastFailure))).isEqualTo(7000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {408, 421, 503})
+    void aHostThatCannotServeLosesItsConnectionAndTheNameIsLookedUpAgain(int status) {
+        reply = reply(status, "");
+        post().ending.join();
+        names.add("bank.test", InetAddress.ofLiteral("127.0.0.2"));
+        assertThat(post().ending.join()).isEqualTo("NOT_RUN Unreachable");
+    }
+
+    @Test
+    void aBusyConnectionEndsAtItsLifetime() {
+        http.close();
+        http = new PostClient(names, Duration.ofMillis(20));
+        poster = newService();
+        post().ending.join();
+        names.add("bank.test", InetAddress.ofLiteral("127.0.0.2"));
+        assertThat(Stream.generate(() -> post().ending.join()).limit(50_000).anyMatch("NOT_RUN Unreachable"::equals))
+                .isTrue();
+    }
+
+    @Test
+    void aConnectionThatItsServerIsAboutToCloseIsNotUsedAgain() throws InterruptedException {
+        reply = "HTTP/1.1 200 OK\r\nKeep-Alive: timeout=1\r\nContent-Length: 1\r\n\r\n1";
+        post().ending.join();
+        Thread.sleep(10);
+        post().ending.join();
+        assertThat(connections).hasValue(2);
+    }
+
+    private void useCredentials(String lines) throws IOException {
+        Path file = Files.createTempFile(keys, "bank", ".headers");
+        Files.writeString(file, lines);
+        credentials = Optional.of(file.getFileName().toString().replace(".headers", ""));
+    }
+
     private HttpPoster newService() {
-        return new HttpPoster(http, replies.new Share(), new ReplySpool(spool), Path.of(""), NO_REFERENCES, "bank");
+        return new HttpPoster(http, replies.new Share(), new ReplySpool(spool), keys, NO_REFERENCES, "bank");
     }
 
     /** Whether a reply of unknown length, which then stalls, gets its room at once. */
@@ -222,15 +333,24 @@ class HttpPosterTest {
     private Posted post(Object... arguments) {
         List<Object> call = new ArrayList<>(List.of(arguments));
         call.addFirst("pay");
+        Value message = ValueWriter.write(NO_REFERENCES, out -> out.value(call));
         var ending = new CompletableFuture<String>();
         Worker.Attempt attempt = poster.post(
-                new ServicePolicy.Endpoint("http://bank.test:" + server.getLocalPort(), Optional.empty()),
-                new UUID(1, 2),
-                ValueWriter.write(NO_REFERENCES, out -> out.value(call)),
-                (outcome, isFinal) -> ending.complete((isFinal ? "final " : "")
-                        + (outcome instanceof Outcome.Failure failure
-                                ? failure.certainty() + " " + failure.type()
-                                : "value")));
+                new ServicePolicy.Endpoint("http://bank.test:" + server.getLocalPort() + path, credentials),
+                new Job(
+                        7,
+                        new UUID(1, 2),
+                        Packed.of(message, NO_REFERENCES),
+                        Optional.of("Zoë \r\n1"),
+                        Optional.of(TRACE)),
+                message,
+                (outcome, isFinal) -> {
+                    lastFailure = outcome instanceof Outcome.Failure failure ? failure : null;
+                    ending.complete((isFinal ? "final " : "")
+                            + (outcome instanceof Outcome.Failure failure
+                                    ? failure.certainty() + " " + failure.type()
+                                    : "value"));
+                });
         return new Posted(attempt, ending);
     }
 
@@ -239,6 +359,7 @@ class HttpPosterTest {
             var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             int length = 0;
             for (String line; (line = in.readLine()) != null; ) {
+                headLines.add(line);
                 if (line.startsWith("Content-Length: ")) {
                     length = Integer.parseInt(line.substring("Content-Length: ".length()));
                 } else if (line.isEmpty()) {

@@ -1,11 +1,7 @@
 package dev.vatline.node.telemetry;
 
+import dev.vatline.node.outbound.PostClient;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpHeaders;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,12 +12,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +34,7 @@ public final class Exporter implements AutoCloseable {
     private static final Duration GATHER = Duration.ofMillis(200);
     private static final Duration PATIENCE = Duration.ofSeconds(10);
     private static final Duration LAST_CHANCE = Duration.ofSeconds(1);
-    private static final int LONGEST_PAUSE_SECONDS = 60;
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
     private static final int ANSWER_BYTES = 1 << 20;
     private static final int ATTEMPTS = 5;
     private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
@@ -95,8 +94,7 @@ public final class Exporter implements AutoCloseable {
         try {
             // The HTTP client is slow to load, so it waits for the first span.
             List<TraceSpan> batch = nextBatch();
-            try (HttpClient http =
-                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            try (PostClient http = new PostClient()) {
                 while (true) {
                     int kept = post(http, batch);
                     exported.add(kept);
@@ -119,40 +117,41 @@ public final class Exporter implements AutoCloseable {
     }
 
     /** Returns how many of the spans the collector kept. */
-    private int post(HttpClient http, List<TraceSpan> batch) throws InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(collector)
-                .header("Content-Type", "application/x-protobuf")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Otlp.encode(resource, batch)));
-        if (authorization != null) {
-            request.header("Authorization", authorization);
-        }
+    private int post(PostClient http, List<TraceSpan> batch) throws InterruptedException {
+        byte[] body = Otlp.encode(resource, batch);
         for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
-            Duration pause = GATHER.multipliedBy(1L << attempt);
+            Duration asked = Duration.ZERO;
             try {
-                HttpResponse<byte[]> answer = send(http, request.build());
-                if (answer.statusCode() / 100 == 2) {
+                PostClient.Reply answer = send(http, body);
+                if (answer.status() / 100 == 2) {
                     int rejected = Math.clamp(Otlp.rejectedSpans(answer.body()), 0, batch.size());
                     note(rejected == 0 ? null : "it rejected " + rejected + " of " + batch.size());
                     return batch.size() - rejected;
                 }
-                note("it answered " + answer.statusCode());
-                if (!RETRIED_STATUSES.contains(answer.statusCode())) {
+                note("it answered " + answer.status());
+                if (!RETRIED_STATUSES.contains(answer.status())) {
                     return 0;
                 }
-                pause = Collections.max(List.of(pause, pauseAskedFor(answer.headers())));
+                asked = answer.pause();
             } catch (ExecutionException | TimeoutException e) {
                 note(Objects.requireNonNullElse(e.getCause(), e).toString());
             }
-            Thread.sleep(pause);
+            Thread.sleep(pauseAfter(attempt, asked, ThreadLocalRandom.current()));
         }
         return 0;
     }
 
-    /** A request's own timeout ends with the answer's headers, and would wait for its body for ever. */
-    private static HttpResponse<byte[]> send(HttpClient http, HttpRequest request)
+    private PostClient.Reply send(PostClient http, byte[] body)
             throws InterruptedException, ExecutionException, TimeoutException {
-        Future<HttpResponse<byte[]>> answer =
-                http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), ANSWER_BYTES));
+        var answer = new FutureTask<>(() -> {
+            HttpPost request = PostClient.request(collector.toString(), body);
+            request.setHeader("Content-Type", "application/x-protobuf");
+            if (authorization != null) {
+                request.setHeader("Authorization", authorization);
+            }
+            return http.send(request, (_, in) -> in.readNBytes(ANSWER_BYTES));
+        });
+        Thread.startVirtualThread(answer);
         try {
             return answer.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } finally {
@@ -160,11 +159,11 @@ public final class Exporter implements AutoCloseable {
         }
     }
 
-    static Duration pauseAskedFor(HttpHeaders headers) {
-        return headers.firstValue("Retry-After")
-                .filter(seconds -> seconds.matches("\\d{1,9}"))
-                .map(seconds -> Duration.ofSeconds(Math.min(Integer.parseInt(seconds), LONGEST_PAUSE_SECONDS)))
-                .orElse(Duration.ZERO);
+    /** Its own part varies by chance, so that the nodes do not all come back at once. */
+    static Duration pauseAfter(int attempt, Duration asked, RandomGenerator random) {
+        long millis = GATHER.toMillis() << attempt;
+        Duration own = Duration.ofMillis(random.nextLong(millis * 3 / 4, millis * 5 / 4));
+        return Collections.max(List.of(own, Collections.min(List.of(asked, LONGEST_PAUSE))));
     }
 
     /** Logs once when the collector fails, and once when it is back. */

@@ -9,19 +9,17 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.http.HttpHeaders;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class ExporterTest {
@@ -113,11 +111,25 @@ class ExporterTest {
         assertThat(List.of(exporter.exported(), exporter.dropped())).containsExactly(0L, 1L);
     }
 
-    @ParameterizedTest
-    @CsvSource({"5, PT5S", "86400, PT1M", "soon, PT0S", "-1, PT0S"})
-    void aCollectorCanAskForAPauseOfUpToAMinute(String retryAfter, Duration pause) {
-        assertThat(Exporter.pauseAskedFor(HttpHeaders.of(Map.of("retry-after", List.of(retryAfter)), (_, _) -> true)))
-                .isEqualTo(pause);
+    @Test
+    void aCollectorCanAskForAPauseOfUpToAMinute() {
+        var random = new Random(1);
+        assertThat(Exporter.pauseAfter(1, Duration.ofSeconds(5), random)).hasSeconds(5);
+        assertThat(Exporter.pauseAfter(1, Duration.ofDays(1), random)).hasMinutes(1);
+        assertThat(Exporter.pauseAfter(1, Duration.ZERO, random))
+                .isBetween(Duration.ofMillis(300), Duration.ofMillis(500))
+                .isNotEqualTo(Exporter.pauseAfter(1, Duration.ZERO, random));
+    }
+
+    @Test
+    void spansThatWereAcceptedWithAnOversizedAnswerAreNotSentAgain() throws InterruptedException {
+        answer = new byte[2 << 20];
+        statuses.addAll(Collections.nCopies(5, 200));
+        exporter.offer(SPAN);
+        awaitSettled(1);
+
+        assertThat(exporter.exported()).isOne();
+        assertThat(authorizations).hasSize(1);
     }
 
     private void awaitSettled(int spans) throws InterruptedException {

@@ -1,4 +1,4 @@
-package dev.vatline.gateway.post;
+package dev.vatline.node.outbound;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,11 +16,11 @@ import org.apache.hc.core5.http.message.StatusLine;
 import org.apache.hc.core5.util.CharArrayBuffer;
 
 /**
- * Reads a reply's status, and only the headers that say where its body and its connection end. The library's own parser keeps every header, and
+ * Reads a reply's status, and only the headers that say where its body and its connection end, and when to try again. The library's own parser keeps every header, and
  * takes an odd one for no reply, so a call that was answered would be posted again.
  */
-final class ReplyHead {
-    static final int MOST_BYTES = 384 << 10;
+public final class ReplyHead {
+    public static final int MOST_BYTES = 384 << 10;
 
     private final SessionInputBuffer buffer;
     private final InputStream in;
@@ -55,7 +55,7 @@ final class ReplyHead {
     /** What counts of a header's value, which is mostly nothing. */
     private static String framing(String name, String value) {
         return switch (name) {
-            case "content-length", "connection", "proxy-connection", "keep-alive" -> value;
+            case "content-length", "connection", "proxy-connection", "keep-alive", "retry-after" -> value;
             case "transfer-encoding" -> value.endsWith("chunked") ? "chunked" : "";
             default -> "";
         };
