@@ -270,7 +270,7 @@ test("a message that breaks the protocol ends its session with the reason", asyn
     "{",
     "[]",
     '["pull",7]',
-    '["push",["what"]]',
+    '["push",["date","today"]]',
     '["resolve",1,1]',
     "[".repeat(999),
     "1".repeat(25 << 20),
@@ -285,6 +285,28 @@ test("a message that breaks the protocol ends its session with the reason", asyn
     assert.ifError(await new Promise((resolve) => flow.send(message, resolve)));
     flow.resume();
     assert.match(await answer, /^\["abort",.*BadMessage/);
+  }
+});
+
+test("a value of a later Cap'n Web fails only its call, and the objects in a Map or a Set are released", async (t) => {
+  const socket = openSocket();
+  t.after(() => socket.close());
+  /** @type {string[]} */
+  const heard = [];
+  socket.addEventListener("message", (event) => heard.push(String(event.data)));
+  await once(/** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket)), "open");
+  const values = ['["map",[["a",["export",-1]]]]', '["set",[["export",-2]]]', '["regexp","a+"]', '["novelty",1]', "5"];
+
+  socket.send('["push",["pipeline",0,["lookup"],["play-0"]]]');
+  values.forEach((value, index) => {
+    socket.send(`["push",["pipeline",1,["echo"],[${value}]]]`);
+    socket.send(`["pull",${index + 2}]`);
+  });
+
+  await until(() => heard.length === 7 || heard.some((message) => message.includes("abort")));
+  assert.equal(heard.filter((message) => message.includes("UnsupportedFeature")).length, 4);
+  for (const expected of ['["release",-1,1]', '["release",-2,1]', '["resolve",6,5]']) {
+    assert.ok(heard.includes(expected), String(heard));
   }
 });
 

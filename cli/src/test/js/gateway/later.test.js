@@ -55,6 +55,29 @@ test("a key is found at its location, and by its text", async () => {
   assert.equal((await look(`call/${encodeURIComponent("café-18")}`)).status, 404);
 });
 
+test("a location keeps its key out of the path unless no proxy would change it, and pages can read it", async () => {
+  const call = { vat: "play-1", method: "name" };
+  const plain = await start("Plain_key-1", call);
+  const slashed = await start("a//b/../c", call);
+
+  assert.equal(plain.headers.get("location"), "call/Plain_key-1");
+  assert.equal(slashed.headers.get("location"), "call/?key=a%2F%2Fb%2F..%2Fc");
+  assert.equal((await outcome("call/?key=a%2F%2Fb%2F..%2Fc")).status, 200);
+  assert.equal(plain.headers.get("access-control-expose-headers"), "*");
+});
+
+test("a caller that drops its token at the redirect is told to send a key", async () => {
+  const response = await fetch(`${webs[0]}/call?ticket=0.1.0`, { method: "POST", body: "{}" });
+
+  assert.match((await response.json()).error.message, /Idempotency-Key/);
+});
+
+test("OPTIONS probes as a GET does, and otherwise names the methods", async () => {
+  assert.equal(await (await fetch(`${webs[0]}/healthz`, { method: "OPTIONS" })).text(), "ok\n");
+  const metrics = await fetch(`${webs[0]}/metrics`, { method: "OPTIONS" });
+  assert.deepEqual([metrics.status, metrics.headers.get("allow")], [204, "GET"]);
+});
+
 test("a failure is read as its POST would have shown it", async () => {
   for (const [key, call] of Object.entries({
     "later-refused": { vat: "play-0", method: "refuse", arguments: ["no"] },

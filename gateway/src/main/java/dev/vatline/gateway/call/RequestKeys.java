@@ -57,10 +57,10 @@ final class RequestKeys {
         return request.head().headers().getAll("prefer").stream().anyMatch(RESPOND_ASYNC.asPredicate());
     }
 
-    /** Relative to the POST's address, so that it also holds behind a proxy. No path can end in a dot or two. */
+    /** Relative to the POST's address, so that it also holds behind a proxy. A proxy may rewrite a path's dots and slashes, but not a query. */
     static String locationOf(String key) {
         return OUTCOMES.substring(1)
-                + (key.equals(".") || key.equals("..") ? "?key=" : "")
+                + (key.matches("[\\w-]+") ? "" : "?key=")
                 + URLEncoder.encode(key, StandardCharsets.ISO_8859_1).replace("+", "%20");
     }
 

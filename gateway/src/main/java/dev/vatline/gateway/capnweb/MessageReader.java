@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of one message. A feature that is not supported fails only the call that uses it. */
@@ -25,6 +26,7 @@ final class MessageReader {
             "writable", "a WritableStream",
             "blob", "a Blob: pass a Uint8Array",
             "url", "a URL: pass its text",
+            "regexp", "a RegExp: pass its source",
             "headers", "Headers",
             "request", "a Request",
             "response", "a Response");
@@ -151,6 +153,8 @@ final class MessageReader {
                 case "date" -> form.contains(null) ? unsupported("an invalid Date") : Instant.ofEpochMilli(id(form, 1));
                 case "bytes" -> bytes(form);
                 case "error" -> error(form);
+                case "set" -> discarded(list(form, 1), "a Set: pass an array");
+                case "map" -> discarded(keysAndValues(form), "a Map: pass an object");
                 case "import", "pipeline" -> mention(form);
                 case "export" -> guest(guests.object(id(form, 1)));
                 case "promise" -> guest(guests.promise(id(form, 1)));
@@ -225,16 +229,26 @@ final class MessageReader {
     }
 
     private @Nullable Object unsupported(String tag, List<?> form) {
-        String feature = UNSUPPORTED.get(tag);
-        if (feature == null) {
-            throw malformed(form);
-        }
         // The other side keeps what it exported until it is released.
         switch (tag) {
             case "writable" -> guests.dismiss(id(form, 1));
             case "remap" -> discard(List.of(list(form, 3)));
             default -> {}
         }
+        // A later version of Cap'n Web may have more kinds of value.
+        return unsupported(UNSUPPORTED.getOrDefault(tag, "a value of the kind " + Values.quote(tag)));
+    }
+
+    private static List<?> keysAndValues(List<?> map) {
+        List<?> entries = list(map, 1);
+        return IntStream.range(0, entries.size())
+                .mapToObj(index -> list(entries, index))
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private @Nullable Object discarded(List<?> parts, String feature) {
+        discard(List.of(parts));
         return unsupported(feature);
     }
 

@@ -30,7 +30,10 @@ final class Bearers {
         }
         return secret == null
                 ? CompletableFuture.failedFuture(
-                        new Rejection(401, "NoToken", "send a token, as the header Authorization: Bearer TOKEN"))
+                        new Rejection(
+                                401,
+                                "NoToken",
+                                "send a token, as the header Authorization: Bearer TOKEN. If your HTTP client drops that at a redirect, send /call an Idempotency-Key, or use a WebSocket: neither is redirected"))
                 : check(node, secret, socket);
     }
 

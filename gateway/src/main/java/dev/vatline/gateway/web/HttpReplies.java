@@ -54,14 +54,21 @@ final class HttpReplies {
             if (route.isShared() && method.equals(HttpMethod.OPTIONS)) {
                 return always(PREFLIGHT);
             }
+            // Some load balancers probe with OPTIONS, and must hear what a GET would.
+            if (route.access() == Access.ANYONE
+                    && route.method().equals(HttpMethod.GET)
+                    && method.equals(HttpMethod.OPTIONS)) {
+                return route;
+            }
         }
         if (routes.isEmpty()) {
             return always(new Rejection(404, "NotFound", "nothing is served at this address").reply());
         }
         String allowed = routes.stream().map(route -> route.method().name()).collect(Collectors.joining(", "));
-        return always(new Rejection(405, "WrongMethod", "this address takes " + allowed)
-                .reply()
-                .with("Allow", allowed));
+        HttpReply.Content reply = method.equals(HttpMethod.OPTIONS)
+                ? HttpReply.text(204, "")
+                : new Rejection(405, "WrongMethod", "this address takes " + allowed).reply();
+        return always(reply.with("Allow", allowed));
     }
 
     /** Never fails. */
@@ -95,7 +102,8 @@ final class HttpReplies {
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set("x-content-type-options", "nosniff");
         if (isShared) {
-            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "*");
         }
         content.headers().forEach(headers::set);
         return response;
