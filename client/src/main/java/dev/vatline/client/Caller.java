@@ -24,8 +24,15 @@ final class Caller {
     @Nullable
     UUID call;
 
+    /** Of the service's call that it is attempting. */
+    @Nullable
+    LanePosition position;
+
     /** Whether it is the loop, which cannot wait for room to send. */
     boolean isLoop;
+
+    /** Whether its calls are the client's own bookkeeping, whose failures are never listed. */
+    boolean isQuiet;
 
     /** Whether it is sending a worker's exchange that reports nothing. */
     boolean isHeartbeat;

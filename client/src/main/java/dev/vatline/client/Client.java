@@ -13,6 +13,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.values.service.LaneName;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -47,6 +48,7 @@ public final class Client implements Directory, AutoCloseable {
     private final ProgramWaits waits;
     private final Blocks blocks;
     private final Offers offers;
+    private final Lanes lanes;
     private final HostDirectory directory;
 
     private Client(ClientOptions options, Environment environment) {
@@ -63,6 +65,7 @@ public final class Client implements Directory, AutoCloseable {
         waits = new ProgramWaits(session, environment);
         blocks = new Blocks(session.scope);
         offers = new Offers(session, waits);
+        lanes = new Lanes(session.scope);
         directory = session.scope.directory();
         lifecycle.start();
     }
@@ -97,17 +100,23 @@ public final class Client implements Directory, AutoCloseable {
 
     @Override
     public <T extends Remote> T lookup(String name, Class<T> type) {
-        return new Lookup(name, "").ask(() -> directory.lookup(name, type), session.scope);
+        return new Lookup(name, "", null).ask(() -> directory.lookup(name, type), session.scope);
     }
 
     @Override
     public <T extends Remote> T service(String name, Class<T> type, String lane) {
-        return new Lookup(name, lane).ask(() -> directory.service(name, type, lane), session.scope);
+        return lane(name, type, lane, false);
     }
 
     @Override
     public <T extends Remote> T renewService(String name, Class<T> type, String lane) {
-        return new Lookup(name, lane).ask(() -> directory.renewService(name, type, lane), session.scope);
+        return lane(name, type, lane, true);
+    }
+
+    private <T extends Remote> T lane(String name, Class<T> type, String lane, boolean renews) {
+        Supplier<T> question = () -> directory.service(name, type, lane);
+        return new Lookup(name, lane, lanes.join(new LaneName(name, lane), renews, question))
+                .ask(question, session.scope);
     }
 
     @Override
@@ -289,6 +298,19 @@ public final class Client implements Directory, AutoCloseable {
             throw new IllegalStateException("this thread is not running a method of one of this client's objects");
         }
         return call;
+    }
+
+    /**
+     * In a worker's method, the lane of its call and its place there. An attempt that was given up can still be running when later
+     * calls of its lane are. Store the highest number with each change, and refuse a lower one.
+     */
+    public LanePosition lanePosition() {
+        LanePosition position = session.scope.caller().position;
+        if (position == null) {
+            throw new IllegalStateException(
+                    "this thread is not running a worker's method, or a node of release 0.5.0 leads the service");
+        }
+        return position;
     }
 
     /**

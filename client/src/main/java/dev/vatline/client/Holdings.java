@@ -243,6 +243,10 @@ final class Holdings {
         }
         held.released = true;
         held.claim.givenUp = true;
+        Lanes.Share share = held.shareOfLane();
+        if (share != null) {
+            share.giveUp();
+        }
         retire(held.claim);
         held.settle(ClientFailures.RELEASED_UNSETTLED);
         return held.inside;

@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Nothing marks a service in the answer, but a second one tells: only a vat gives the same object again.
  */
 final class Lookup {
+    final Lanes.@Nullable Share share;
     private final String name;
     private final String lane;
     private volatile @Nullable Outcome first;
     private volatile @Nullable Held second;
 
-    Lookup(String name, String lane) {
+    Lookup(String name, String lane, Lanes.@Nullable Share share) {
+        this.share = share;
         this.name = name;
         this.lane = lane;
     }
@@ -52,6 +54,8 @@ final class Lookup {
             block.runAfterBlock(() -> {
                 if (!answer.isUnkept() && !ClientFailures.BLOCK_THREW.equals(answer.outcome())) {
                     askAgain(question, scope);
+                } else if (share != null) {
+                    scope.intake.submit(new Work.Release(answer));
                 }
             });
         }

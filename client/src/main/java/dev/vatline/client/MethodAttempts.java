@@ -25,7 +25,7 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         var attempt = new Run(job, done);
         attempt.interrupt = threads.start(() -> {
             try {
-                session.scope.runMethod(job.id(), attempt::run);
+                session.scope.runMethod(job.id(), attempt::runInItsPlace);
             } finally {
                 attempt.returned.complete(null);
             }
@@ -59,6 +59,22 @@ record MethodAttempts(Incarnation session, Environment.Threads threads, Exported
         private void report(Outcome outcome, List<Held> references, boolean isFinal) {
             done.report(outcome, references, isFinal);
             decided.complete(null);
+        }
+
+        /** The method's own calls join the trace of the call that it serves. */
+        private void runInItsPlace() {
+            Caller caller = session.scope.caller();
+            LanePosition outer = caller.position;
+            caller.position =
+                    job.lane().map(lane -> new LanePosition(lane, job.number())).orElse(null);
+            try {
+                var _ = session.scope.traced(Relay.trace(job.traceparent().orElse(null)), () -> {
+                    run();
+                    return this;
+                });
+            } finally {
+                caller.position = outer;
+            }
         }
 
         private void run() {

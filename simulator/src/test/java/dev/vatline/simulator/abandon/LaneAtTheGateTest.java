@@ -30,7 +30,7 @@ class LaneAtTheGateTest {
     void noLaterCallRunsWithoutItIfTheServiceMovesAndTheSouthIsLost() throws ReflectiveOperationException {
         String name = site.nameInShard(0);
         client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of("south")));
-        Counter lane = client.await(client.service(name, Counter.class, "a"));
+        Counter lane = client.await(client.lookup(name, Counter.class));
         var attachment = client.<Integer>newPromise();
         attachment.resolver().resolve(0);
         site.world.settle();
@@ -48,7 +48,7 @@ class LaneAtTheGateTest {
             heard.add(number);
             return Promise.of(number);
         });
-        client.await(client.service(name, Counter.class, "a").count(7, attachment.promise()));
+        client.await(client.lookup(name, Counter.class).count(7, attachment.promise()));
 
         assertThat(site.failureOf(first)).isNotEmpty();
         assertThat(heard).containsExactly(7);

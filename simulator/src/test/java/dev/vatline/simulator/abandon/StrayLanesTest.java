@@ -40,7 +40,7 @@ class StrayLanesTest {
         client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of("south")));
         site.move(name, 0);
         lane = client.await(client.service(name, Counter.class, "a"));
-        idleLane = client.await(client.service(name, Counter.class, "a"));
+        idleLane = client.await(client.renewService(name, Counter.class, "a"));
         site.world.settle();
         site.restart(0);
         leaveItsHandlesBehind();

@@ -37,7 +37,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServicesTest {
     interface Tally extends Remote {
@@ -222,7 +221,8 @@ class ServicesTest {
         assertThat(failureOf(lane("a").check("y"))).isEqualTo("NOT_RUN ServiceFull");
         serve(world.client("east"), what -> Promise.of(what + what));
         assertThat(failureOf(large)).isEqualTo("THREW TooLarge");
-        assertThat(client.await(lane("a").check("y"))).isEqualTo("yy");
+        assertThat(client.await(client.renewService(NAME, Screening.class, "a").check("y")))
+                .isEqualTo("yy");
     }
 
     @Test
@@ -429,7 +429,7 @@ class ServicesTest {
         Client process = world.client("east");
         serve(process, Promise::of);
         Screening bystander = client.await(lane("a"));
-        Screening flooded = client.await(lane("a"));
+        Screening flooded = client.await(client.renewService(NAME, Screening.class, "a"));
         List<Promise<String>> results = new ArrayList<>();
         for (int number = 0; number < 200; number++) {
             results.add(flooded.check("" + number));
@@ -442,7 +442,9 @@ class ServicesTest {
         assertThat(results.subList(ran, 200)).map(this::failureOf).containsOnly("NOT_RUN ServiceFull");
         assertThat(failureOf(flooded.check("late"))).isEqualTo("NOT_RUN ServiceFull");
         assertThat(client.await(bystander.check("b"))).isEqualTo("b");
-        assertThat(client.await(lane("a").check("c"))).isEqualTo("c");
+        assertThat(failureOf(lane("a").check("asked again"))).isEqualTo("NOT_RUN ServiceFull");
+        assertThat(client.await(client.renewService(NAME, Screening.class, "a").check("c")))
+                .isEqualTo("c");
     }
 
     @Test
@@ -486,7 +488,6 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each reference to a lane is an object of its own", withExceptions = AssertionError.class)
     void oneCallersReferencesToALaneKeepItsOrder() {
         world.createService(NAME, POLICY);
         serve(world.client("east"), Promise::of);
@@ -515,13 +516,7 @@ class ServicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It cannot be told from one that never ends", withExceptions = AssertionError.class)
-    void norDoesOneThatOverrunsByMinutes() {
-        checkTheOrderAfterAnAttemptOf(120);
-    }
-
-    @Test
-    void norDoesOneThatANewPolicyGivesUp() {
+    void aLaneWaitsForARunningAttemptThatANewPolicyGivesUp() {
         world.createService(NAME, POLICY.withTimeout(SECOND));
         Client process = world.client("east");
         serve(process, what -> what.equals("endless") ? process.promise(new CompletableFuture<>()) : Promise.of(what));
