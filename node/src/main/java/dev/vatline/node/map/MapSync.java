@@ -155,16 +155,12 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         return witnesses.allowFounding(charter, group) && (group == Charter.KEEPERS || isAnsweredFor(group));
     }
 
-<<<<<<< HEAD
     /** See {@link OwnFolder#id}. */
     public Optional<Long> folderId() {
         return folder.id();
     }
 
-    /** Whether to open a replica. A kernel whose replicas all move could otherwise reach a wrong folder while the map is away. */
-=======
     /** Whether to open a replica. A kernel whose replicas all move could otherwise reach wrong folders while the map is away. */
->>>>>>> 0022dcf6 (wip)
     public boolean mayOpen(Seat seat) {
         return folder.mayTakeWholeMove(seat.kernel())
                 || seat.kernel() == Charter.KEEPERS
