@@ -231,13 +231,14 @@ record ClusterFiles(Path folder) {
                 [cluster]
                 name = "local"
                 replicas = %s
-                placement = "%s"
+                %splacement = "%s"
                 kernels_per_node = %s
                 %snodes = [
                 %s
                 ]
                 """.formatted(
                         plan.replicas(),
+                        plan.replicas() == 1 ? "development = true\n" : "",
                         plan.isSpread() ? "spread" : "region",
                         plan.kernelsPerNode(),
                         Files.exists(origin()) ? read("origin") + "\n" : "",

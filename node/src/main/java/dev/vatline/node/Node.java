@@ -238,6 +238,11 @@ public final class Node implements Acceptor {
         return self.token(Tokens.digest(secret));
     }
 
+    /** Says whether its configuration has {@code development = true}. It comes before the node listens. */
+    public void setDevelopment(boolean isDevelopment) {
+        adminRouter.setDevelopment(isDevelopment);
+    }
+
     /** While it has posts under way, a drain does not remove it. */
     void setPosting(boolean isPosting) {
         self.setPosting(isPosting);

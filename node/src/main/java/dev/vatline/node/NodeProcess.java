@@ -65,7 +65,10 @@ public final class NodeProcess implements AutoCloseable {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         Charter founding = config.founding();
-        int replicas = founding.layout().replicas() * config.tuning().kernels();
+        // Any other cluster may be given three while this process runs.
+        int replicas =
+                (config.isDevelopment() ? 1 : Math.max(3, founding.layout().replicas()))
+                        * config.tuning().kernels();
         NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
@@ -84,6 +87,7 @@ public final class NodeProcess implements AutoCloseable {
         Consumer<Throwable> bugs = resort == null ? _ -> {} : resort::kernelThrew;
         node = Node.start(
                 config.name(), config.firstCharter(), tuning, machine, map -> opener(map, config, culprits), bugs);
+        node.setDevelopment(config.isDevelopment());
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         posts.serve(
                 node,

@@ -103,6 +103,7 @@ final class NodeStarter {
                         engine.abort("a kernel on " + host + " threw", bug);
                     }
                 });
+        node.setDevelopment(plan.isDevelopment);
         host.shakeHandsOn(process.newLoop());
         host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
         return node;

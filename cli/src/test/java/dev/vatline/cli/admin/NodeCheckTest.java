@@ -76,6 +76,7 @@ class NodeCheckTest {
                 [cluster]
                 name = "test"
                 replicas = 1
+                development = true
                 kernels_per_node = %d
                 nodes = [{ name = "ann", region = "eu", address = "127.0.0.1:7400" }]
                 """.formatted(data, kernels));

@@ -93,6 +93,7 @@ class OneNodeIT {
                 [cluster]
                 name = "tidewater"
                 replicas = 1
+                development = true
                 kernels_per_node = 1
                 nodes = [{ name = "eu-1", region = "eu", address = "%s" }]
                 %s

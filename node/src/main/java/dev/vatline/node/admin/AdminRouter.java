@@ -65,6 +65,7 @@ public final class AdminRouter {
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private long lastQuestion;
     private int rounds;
+    private volatile boolean isDevelopment;
 
     /** Questions are numbered from {@code seed}, so that an answer to an earlier process is not taken for one. */
     public AdminRouter(Loop loop, Self self, Channels channels, long seed) {
@@ -72,6 +73,11 @@ public final class AdminRouter {
         this.self = self;
         this.channels = channels;
         lastQuestion = seed >>> 16;
+    }
+
+    /** Any thread may say. */
+    public void setDevelopment(boolean is) {
+        isDevelopment = is;
     }
 
     /** Takes a request of this node's own. */
@@ -176,7 +182,12 @@ public final class AdminRouter {
     private void amend(Amendment amendment, String who, Consumer<AdminReply> reply) {
         Signed proposal =
                 new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment));
-        if (amendment instanceof Amendment.Raise(int version)) {
+        if (isDevelopment && (amendment instanceof Amendment.Add || amendment instanceof Amendment.Replace)) {
+            // A folder from before a node joined would not know to wait for it.
+            reply.accept(
+                    new AdminReply.Refused(
+                            "this cluster has development = true, and never gains a node. Take a backup, and restore it on a larger cluster"));
+        } else if (amendment instanceof Amendment.Raise(int version)) {
             askStatus(
                     everyone(),
                     status -> new UpgradeProgress(status)
@@ -419,7 +430,7 @@ public final class AdminRouter {
                 self.charter().layout().placement(),
                 nodes,
                 self.charter().clusterVersion(),
-                Optional.of(new AdminReply.Replication(self.charter().layout().replicas(), false)));
+                Optional.of(new AdminReply.Replication(self.charter().layout().replicas(), isDevelopment)));
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
  * @param id given if the file says that its cluster has been founded, by {@code cluster.id} or a first token's digest
  * @param origin null unless the cluster is founded from a backup
+ * @param isDevelopment whether the cluster was founded with one replica for data that may be lost. It never gains a node.
  * @param collectCyclesMillis the least time between two searches for cycles
  */
 public record NodeConfig(
@@ -38,6 +39,7 @@ public record NodeConfig(
         Charter founding,
         OptionalLong id,
         @Nullable Origin origin,
+        boolean isDevelopment,
         Tuning tuning,
         long collectCyclesMillis) {
     /** What the node starts from if it has saved no charter. Its data folder is marked with {@link #founding}, which {@code cluster.id} does not change. */

@@ -157,6 +157,20 @@ class ConfigFileTest {
     }
 
     @Test
+    void onlyANewClusterWithOneReplicaNeedsDevelopment() throws IOException {
+        String existing = SAMPLE.replace("replicas = 3", "replicas = 1");
+
+        assertThat(read(existing).isDevelopment()).isFalse();
+        assertThatThrownBy(() -> read(existing.replaceFirst("admin_token_sha256.*", "")))
+                .hasMessageContainingAll("cluster.replicas is 1", "development = true");
+        assertThat(read(existing.replaceFirst("admin_token_sha256.*", "development = true"))
+                        .isDevelopment())
+                .isTrue();
+        assertThatThrownBy(() -> read(SAMPLE.replaceFirst("admin_token_sha256.*", "development = true")))
+                .hasMessageContaining("cluster.development is only for");
+    }
+
+    @Test
     void aDigestOfAnEarlierReleaseKeepsItsClustersIdAndIsNoToken() throws IOException {
         NodeConfig config = read(SAMPLE);
 

@@ -164,6 +164,20 @@ class MoreReplicasTest {
                 .contains("Refused", "only rise");
     }
 
+    @Test
+    void aDevelopmentClusterGainsNoNodeAndIsNotToldToReplicate() {
+        start(World.plan().regions("east").development());
+        world.startNode("east-3", "east");
+        world.node("east-2").destroy();
+        world.run(A_WHILE);
+
+        assertThat(List.of(
+                        new Amendment.Add("east-3", "east", Host.addressOf("east-3")),
+                        new Amendment.Replace("east-2", "east-3", Host.addressOf("east-3"))))
+                .allMatch(amendment -> ask(amendment).reason().contains("never gains a node"));
+        assertThat(operator.health().notices()).noneMatch(notice -> notice.contains("vatline replicas 3"));
+    }
+
     /** The vat is on kernel 0, and its caller on the last. */
     private void start(Plan plan) {
         world = plan.replicas(1).start();
