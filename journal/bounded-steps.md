@@ -17,6 +17,7 @@ The list comes from searching the kernel for scans with no limit and for `while`
 | `Parking.wakeSome` | A vat's stalls | Pages, from version 5 |
 | `Repairing.sweep` | The gate | [Pages](bugs/abandon-read-the-whole-gate.md), each in its own step from version 5 |
 | `Machine.work` | Frames that leave the gate, and pages of `Repairing.sweep` | [256 frames, or one page](bugs/one-step-took-many-pages.md) |
+| `Machine.work` | Small tasks | [1,000 fetched rows](bugs/many-small-tasks-in-one-step.md) |
 | `Gate.isReleasingAfter` | Awaited positions | Pages |
 | `RowShipping.sendWaits` | Waits for room | [Pages](bugs/a-move-read-every-wait-for-room.md) from version 5, and a refusal before |
 | `RowShipping.sendCut` | Kept chains | Weighed before the vat stops, and they grow no more |

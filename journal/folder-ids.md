@@ -16,10 +16,9 @@ A node also saves the keepers' verdict, and without it opens no kernel whose rep
 | **Limit only majorities, until a command** | Chosen. One replaced disk of three holds up nothing. |
 
 **Cost.** One command for each replaced disk. Without it, a second one among a kernel's nodes can hold up a drain, a retirement or a change of placement, and `status` then says so first.
-A dead node's replica is still rebuilt on a new folder, since that gives up no copy. All of this waits for cluster version 5, though [the only keeper checks its witnesses](bugs/empty-witness-at-version-four.md) before.
+A dead node's replica is still rebuilt on a new folder, since that gives up no copy.
 
-If such a kernel's replicas then restart, they wait for that node's, so it has no leader until the command (`WholeMoveTest`). The keepers could let the only new folder open it.
-That was not built: a new leader of the map, which has not heard from that node, could allow a second.
+The keepers [make one exception](bugs/one-new-folder-held-up-a-whole-move.md) to the node's rule: a new folder may open such a kernel once they know that most of its targets are on their own folders.
 
 **What an id cannot show.** A node that joins on its bare mount point has that recorded, and an old copy of a folder has the same id. Both are still judged by their kernels, which wait rather than answer wrongly.
 

@@ -437,6 +437,8 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [One silent call took all of a worker's places](one-silent-call-took-every-place.md)
 - [One slow call into cryptography hung every leader in turn](slow-cryptography-hung-nodes.md)
 - [One step discarded thousands of batches for a lost kernel](discarding-took-long-steps.md)
+- [One replaced disk held up a move of all of a kernel's replicas](one-new-folder-held-up-a-whole-move.md)
+- [One step ran hundreds of small tasks](many-small-tasks-in-one-step.md)
 - [One step took several pages of the gate, and hundreds of its frames](one-step-took-many-pages.md)
 - [One stranger's handshakes delayed every new connection](one-strangers-handshakes-delayed-everyone.md)
 - [One token could take every connection, so that nobody could revoke it](full-node-shuts-out-its-operator.md)

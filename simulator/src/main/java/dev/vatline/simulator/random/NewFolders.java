@@ -23,7 +23,7 @@ final class NewFolders {
         }
     }
 
-    /** Comes when a run is held up. Only the kernel of WholeMoveTest may be the cause. */
+    /** Comes when a run is held up. Only a whole move may be the cause, if most of its targets are on new folders or away. */
     static void acceptForWholeMoves(World world, AdminClient admin) {
         if (world.await(admin.ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
             accept(world, admin, targetsOfWholeMoves(reports));
@@ -34,6 +34,13 @@ final class NewFolders {
         Health health = new Health(reports);
         return reports.map().kernels().stream()
                 .filter(seat -> seat.leaving().size() >= seat.replicas().size() && health.lead(seat.kernel()) == null)
+                .filter(seat -> 2
+                                * seat.replicas().stream()
+                                        .filter(node -> health.node(node) != null
+                                                && !health.nodesOnNewFolders()
+                                                        .contains(reports.map().nameOf(node)))
+                                        .count()
+                        <= seat.replicas().size())
                 .flatMap(seat -> seat.replicas().stream())
                 .map(reports.map()::nameOf)
                 .filter(health.nodesOnNewFolders()::contains)
