@@ -29,7 +29,11 @@ public record EarlierForm(long untilMillis, int form, List<String> components, L
 
     /** Whether JSON with these keys would have been accepted. */
     boolean fits(Set<String> keys) {
-        return keys.containsAll(required)
-                && keys.stream().allMatch(key -> key.equals(Cbor.TYPE_FIELD) || components.contains(key));
+        return keys.containsAll(required) && keys.stream().allMatch(key -> isMark(key) || components.contains(key));
+    }
+
+    /** Whether a key says what a record is, and is no component. */
+    static boolean isMark(String key) {
+        return key.equals(Cbor.TYPE_FIELD) || key.equals(PlainRecord.FORM_KEY);
     }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("serial")
 public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable Object> {
+    /** The key under which JSON has a record's form. */
+    public static final String FORM_KEY = "@form";
+
     private final int form;
     private final Dates.Span date;
     private int writer;

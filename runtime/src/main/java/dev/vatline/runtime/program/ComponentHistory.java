@@ -62,7 +62,7 @@ public record ComponentHistory(Schema history) {
         return isRemovedAlone(path) && isSaved(path);
     }
 
-    /** @param names of all the components that any version has had */
+    /** What one version must know of the others, given the names of all the components that any has had. */
     public OtherVersions seenBy(byte[] jar, LoadedProgram program, Set<String> names) {
         SchemaBuilder running = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
         program.durableTypes().forEach(running::addClass);

@@ -59,6 +59,12 @@ public final class Conduct {
     /** The paths of records' forms whose migrations read a clock or draw a number. */
     final Set<String> varyingForms = new TreeSet<>();
 
+    /** The paths of records' present forms that cannot be told from an earlier one by their {@link FormNames}. */
+    final Set<String> formsWithNoNewName = new TreeSet<>();
+
+    /** By the path of an earlier form's component that its migration may change: the path of the present form. */
+    final Map<String, String> changedComponents = new TreeMap<>();
+
     /** The saved names of the program's exceptions. */
     final Set<String> exceptions = new TreeSet<>();
 
@@ -84,6 +90,7 @@ public final class Conduct {
                     builder.needsConstructor(type));
         }
         builder.records().forEach((record, paths) -> conduct.addRecord(record, paths, code));
+        builder.recordsByPath().forEach((path, record) -> conduct.addNames(path, record, code));
         types.stream()
                 .limit(1)
                 .forEach(any -> models.values()
@@ -147,6 +154,18 @@ public final class Conduct {
                 for (String path : paths) {
                     varyingForms.add(Schema.formPath(path, form));
                 }
+            }
+        }
+    }
+
+    private void addNames(String path, RecordShape record, CodeReach code) {
+        String present = Schema.formPath(path, record.migrations().size() + 1);
+        if (!FormNames.hasANewName(record)) {
+            formsWithNoNewName.add(present);
+        }
+        for (int form = 1; form <= record.migrations().size(); form++) {
+            for (String name : FormNames.changedBy(record.migrations().get(form - 1), record, code)) {
+                changedComponents.put(Schema.fieldPath(Schema.formPath(path, form), name), present);
             }
         }
     }

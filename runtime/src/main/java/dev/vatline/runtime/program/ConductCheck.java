@@ -49,6 +49,8 @@ public final class ConductCheck {
         after.classes.forEach(check::checkClass);
         after.components.forEach(check::checkComponent);
         after.varyingForms.forEach(check::checkVaryingForm);
+        after.formsWithNoNewName.forEach(check::checkNewName);
+        after.changedComponents.forEach(check::checkMeaning);
         if (!allowRemovals) {
             check.checkExceptions();
         }
@@ -239,6 +241,37 @@ public final class ConductCheck {
                             + " may use a clock or chance, and runs whenever a saved record is read,"
                             + " so each reading would give another: use only the old record and constants; if it always gives the same");
         }
+    }
+
+    private void checkNewName(String form) {
+        if (isNew(form, before.formsWithNoNewName.contains(form))) {
+            refuse(
+                    form,
+                    Claim.RECORD,
+                    Vouches.subjectOf(form),
+                    form + " has only components that are Optional or that an earlier form has, so JSON and"
+                            + " records that are held without their class could be taken for either:"
+                            + " give a new name to a component that its @Migration sets; if each name still means the same");
+        }
+    }
+
+    private void checkMeaning(String component, String present) {
+        if (!before.changedComponents.containsKey(component) && isNew(present, false)) {
+            refuse(
+                    component,
+                    Claim.RECORD,
+                    Vouches.subjectOf(component),
+                    component + " keeps its name, and the @Migration may change its value, so JSON and records"
+                            + " that are held without their class would show the old value under that name:"
+                            + " pass it on as it is, or give the new component another name; if it still means the same");
+        }
+    }
+
+    /** Whether this upgrade brings a fault to a record's present form. What an earlier release accepted may stay. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isNew(String form, boolean hadIt) {
+        boolean isPlaceKnown = saved(form.substring(0, form.lastIndexOf('#'))) != null;
+        return isPlaceKnown && (saved(form) == null || (before != Conduct.UNKNOWN && !hadIt));
     }
 
     private void checkExceptions() {

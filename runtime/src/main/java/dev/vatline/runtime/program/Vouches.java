@@ -19,7 +19,7 @@ public record Vouches(List<String> words) {
         CONSTRUCTOR,
         /** Existing objects may start with zero, null or nothing in a new field or table. */
         EMPTY,
-        /** A record's constructor or migration accepts every saved record, and always makes the same of it. */
+        /** A record's constructor or migration accepts every saved record, always makes the same of it, and changes no name's meaning. */
         RECORD,
         /** No saved failure of an exception needs to be known for what it is. */
         EXCEPTION,

@@ -92,7 +92,7 @@ class AddedComponentsTest {
     }
 
     private List<String> upgrade(String component, String members) {
-        return app.upgrade(source(", " + component, members, ""));
+        return app.upgradeKeepingNames(source(", " + component, members, ""));
     }
 
     private static String migration(String result) {

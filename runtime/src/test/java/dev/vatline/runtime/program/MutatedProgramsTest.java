@@ -118,6 +118,9 @@ class MutatedProgramsTest {
             boolean isFaithful = random.nextInt(3) == 0;
             Design next = design.mutated("n" + change, isFaithful, random);
             List<String> problems = app.upgrade(Jars.compile(next.source()), random.nextBoolean());
+            if (isFaithful && !problems.isEmpty()) {
+                problems = app.upgradeVouchingFor(next.source(), "in a loop or a branch");
+            }
             if (problems.isEmpty()) {
                 design = next;
                 assertLikeAFreshOne(app, stepsByObject, _ -> random.nextBoolean(), design);

@@ -29,7 +29,7 @@ class ReplacedTypesTest {
                 + " @Migration(from = 1) static Posting of(Entry old) { return new Posting(-((Debit) old).n()); } %s }"
                         .formatted(migrations("Posting", 2, formOfRecord));
 
-        assertThat(app.upgrade(source(postings, "case '' -> t.put(1L, t.get(1L));", "t.get(1L).n()")))
+        assertThat(app.upgradeKeepingNames(source(postings, "case '' -> t.put(1L, t.get(1L));", "t.get(1L).n()")))
                 .isEmpty();
         assertThat(List.of(app.run(""), app.run(""))).containsOnly("-30");
     }

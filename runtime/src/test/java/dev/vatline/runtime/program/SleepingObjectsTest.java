@@ -176,14 +176,14 @@ class SleepingObjectsTest {
         Versions app = new Versions(source(euros + " Euros sum = new Euros(5);", "", "sum"));
         String cents = euros + more
                 + " record Cents(long n) { @Migration(from = 1) static Cents of(Euros old) { return new Cents(100 * old.n()); } %s } Cents sum;";
-        assertThat(app.upgrade(source(cents.formatted(""), "", "sum")))
-                .singleElement()
+        assertThat(app.upgradeVouchingFor(source(cents.formatted(""), "", "sum"), "keeps its name"))
+                .first()
                 .asString()
                 .startsWith("app.A.sum#2 may have been saved by the record that its migration takes");
 
         String third = cents.formatted(
                 "record Two(long n) {} @Migration(from = 2) static Cents of(Two old) { return new Cents(100 * old.n()); }");
-        assertThat(app.upgrade(source(third, "", "sum"))).isEmpty();
+        assertThat(app.upgradeKeepingNames(source(third, "", "sum"))).isEmpty();
         assertThat(app.run("")).isEqualTo("Cents[n=500]");
     }
 
@@ -208,7 +208,7 @@ class SleepingObjectsTest {
         String cents =
                 "record Cents(long n) { @Migration(from = 1) static Cents of(Euros old) { return new Cents(100 * old.n()); } } Cents sum;";
         Versions app = new Versions(source("record Euros(long n) {} Euros sum = new Euros(5);", "", "sum"));
-        assertThat(app.upgrade(source("record Euros(long n) {}" + cents, "", "sum")))
+        assertThat(app.upgradeKeepingNames(source("record Euros(long n) {}" + cents, "", "sum")))
                 .isEmpty();
         String third =
                 "record Euros(long n) { record Old(long n) {} @Migration(from = 1) static Euros of(Old old) { return new Euros(old.n()); } }"

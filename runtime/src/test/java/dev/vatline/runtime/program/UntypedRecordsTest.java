@@ -2,7 +2,6 @@ package dev.vatline.runtime.program;
 
 import static dev.vatline.base.Versions.V5;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Promise;
@@ -61,6 +60,14 @@ class UntypedRecordsTest {
               record Euros(long amount) {}
               @Migration(from = 1) static Money of(Euros old) { return new Money(old.amount() * 100); }
             }""";
+
+    private static final String RENAMED = SOURCE + """
+            record Money(long cents) {
+              record Euros(long amount) {}
+              @Migration(from = 1) static Money of(Euros old) { return new Money(old.amount() * 100); }
+            }""";
+    private static final String RENAMED_AFTER_CENTS = RENAMED.replace("record Euros", """
+            @Migration(from = 2) static Money ofCents(Euros old) { return new Money(old.amount()); } record Euros""");
 
     private static final String MAKER =
             EUROS.replace("Object item;", "Object item; A(Object first) { item = first; }") + """
@@ -220,13 +227,47 @@ class UntypedRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a result does not name its classes", withExceptions = AssertionError.class)
     void oneThatCameAsAResultIsMigrated() {
         bench.ask(object, "keepResult", oldQuote());
-        switchAt(100, CENTS);
+        switchAt(100, RENAMED);
 
-        assertThatNoException().isThrownBy(() -> show(bench.ask(object, "kept")));
-        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[amount=500]]");
+        assertThat(show(bench.ask(object, "kept"))).isEqualTo("[Money[cents=500]]");
+    }
+
+    @Test
+    void aMapIsReadInTheOnlyFormThatHasItsKeysWheneverItCame() {
+        switchAt(100, RENAMED);
+
+        assertThat(show(json(99, 5), json(200, 6), Map.of("amount", 7), new Quote(8), Map.of("cents", 9)))
+                .isEqualTo("[Money[cents=500], Money[cents=600], Money[cents=700], Money[cents=800], Money[cents=9]]");
+        assertThatThrownBy(() -> show(Map.of("amount", 1, "cents", 1))).hasMessageContaining("WrongType");
+        assertThatThrownBy(() -> show(Map.of())).hasMessageContaining("WrongType");
+    }
+
+    @Test
+    void aMapThatFitsTwoEarlierFormsIsRefusedUnlessItSaysWhich() {
+        switchAt(100, CENTS);
+        switchAt(200, RENAMED_AFTER_CENTS);
+
+        assertThatThrownBy(() -> show(Map.of("amount", 5))).hasMessageContaining("may be form 1 of Money");
+        assertThatThrownBy(() -> show(json(300, 5))).hasMessageContaining("has no component \"amount\"");
+        assertThat(show(
+                        Map.of("@form", 1, "amount", 5),
+                        Map.of("amount", 5, "@form", 2),
+                        Map.of("@form", 3, "cents", 6)))
+                .isEqualTo("[Money[cents=500], Money[cents=5], Money[cents=6]]");
+    }
+
+    @Test
+    void aMapIsNotTakenForAnEarlierFormIfThePresentOneOnceHadItsKeys() {
+        switchAt(100, CENTS);
+        switchAt(
+                200,
+                CENTS.replace("Money(long amount)", "Money(long amount, long fee)")
+                        .replace("* 100)", "* 100, 0)"));
+
+        assertThat(show(json(150, 5))).isEqualTo("[Money[amount=5, fee=0]]");
+        assertThatThrownBy(() -> show(Map.of("amount", 5))).hasMessageContaining("WrongType");
     }
 
     @Test
@@ -237,21 +278,14 @@ class UntypedRecordsTest {
         assertThat(show(bench.ask(holder, "kept"))).isEqualTo("[Money[amount=500]]");
     }
 
-    /** Release 0.4.0 chooses among constructors by comparing all the bytes. */
     @Test
-    void aBlueprintNamesNoClassesBeforeTheRaise() {
-        assertThat(blueprintAt(V5 - 1)).isEqualTo(Values.message(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
-    }
-
-    @Test
-    @ExpectedToFail(value = "a client's blueprint does not name its classes", withExceptions = AssertionError.class)
     void oneThatAClientGaveToAConstructorIsMigrated() {
         switchAt(50, MAKER);
         long holder =
                 bench.construct("app.A", Values.construction(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));
-        switchAt(100, CENTS);
+        switchAt(100, RENAMED);
 
-        assertThatNoException().isThrownBy(() -> show(bench.ask(holder, "kept")));
+        assertThat(show(bench.ask(holder, "kept"))).isEqualTo("[Money[cents=500]]");
     }
 
     private Value blueprintAt(int version) {
@@ -308,12 +342,11 @@ class UntypedRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing that has the record's class reads it", withExceptions = AssertionError.class)
-    void aRecordThatIsKeptAsAnObjectIsShownInThePresentForm() {
+    void aRecordThatIsKeptAsAnObjectIsShownUnderTheNamesThatItWasWrittenWith() {
         bench.ask(object, "keep", euros(5));
-        switchAt(100, CENTS);
+        switchAt(100, RENAMED);
 
-        assertThat(bench.ask(object, "kept")).isEqualTo(Map.of("amount", 500L));
+        assertThat(bench.ask(object, "kept")).isEqualTo(Map.of("amount", 5L));
     }
 
     @Test
@@ -344,15 +377,27 @@ class UntypedRecordsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only its value could be migrated, and that is not the promise",
-            withExceptions = AssertionError.class)
-    void aSettledPromiseInsideAResultIsShownInThePresentForm() {
-        switchAt(100, CENTS);
+    void aSettledPromiseInsideAResultIsShownUnderTheNamesThatItWasWrittenWith() {
+        switchAt(100, RENAMED);
 
-        Object inside = ((List<?>) bench.ask(object, "wrap", oldQuote())).getFirst();
-        assertThat(inside instanceof Promise<?> promise ? promise.get() : inside)
-                .isEqualTo(Map.of("amount", 500L));
+        assertThat(insideAResult(oldQuote())).isEqualTo(Map.of("amount", 5L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateway cannot know that a form is outdated", withExceptions = AssertionError.class)
+    void twoEarlierFormsThatShareANameCanBeToldApartInAPromise() throws ClassNotFoundException {
+        switchAt(100, CENTS);
+        Class<?> inCents = program.durableClass("app.A").getClassLoader().loadClass("app.Money");
+        long second = bench.fresh(Names.Kind.PROMISE);
+        bench.settle(second, Outcomes.of(RecordType.of(inCents).make(new Object[] {5L}), bench.scope()));
+        switchAt(200, RENAMED_AFTER_CENTS);
+
+        assertThat(insideAResult(bench.reference(second))).isNotEqualTo(insideAResult(oldQuote()));
+    }
+
+    private Object insideAResult(Object promise) {
+        Object inside = ((List<?>) bench.ask(object, "wrap", promise)).getFirst();
+        return inside instanceof Promise<?> kept ? kept.get() : inside;
     }
 
     /** Of the first version's own class. */

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** One object of the class {@code A}, run by whichever version of its program was chosen last. */
 final class Versions {
@@ -60,6 +61,22 @@ final class Versions {
     /** The reasons why the version is refused. If there are none, it runs from now on. */
     List<String> upgrade(String source) {
         return upgrade(Jars.compile(source), false);
+    }
+
+    /** The same, with the vouch that each refusal asks for if it has one of these texts. */
+    List<String> upgradeVouchingFor(String source, String... texts) {
+        byte[] jar = Jars.compile(source);
+        List<String> problems = upgrade(jar, false);
+        String[] vouches = problems.stream()
+                .filter(problem -> Stream.of(texts).anyMatch(problem::contains))
+                .map(problem -> problem.replaceFirst(".* --vouch ", ""))
+                .toArray(String[]::new);
+        return vouches.length == 0 ? problems : upgrade(jar, false, vouches);
+    }
+
+    /** For a migration that keeps its components' names, whatever it does to their values. */
+    List<String> upgradeKeepingNames(String source) {
+        return upgradeVouchingFor(source, "keeps its name", "has only components");
     }
 
     List<String> upgrade(byte[] jar, boolean allowRemovals, String... vouched) {

@@ -86,7 +86,7 @@ class VersionsTest {
 
         String migration = "record Old(BigDecimal rate, String note) {}"
                 + " @Migration(from = 1) static Fee of(Old old) { return new Fee(old.rate(), old.note()); }";
-        assertThat(app.upgrade(source(rounding.formatted(migration), "", "t.get(1L)")))
+        assertThat(app.upgradeKeepingNames(source(rounding.formatted(migration), "", "t.get(1L)")))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo("[Fee[rate=1.23, note=none]]");
     }
@@ -167,7 +167,7 @@ class VersionsTest {
                 Money fee; Table<Long, List<Bal>> t = table(); BigDecimal sum; A() { sum = BigDecimal.ONE; sum = sum.negate(); }
                 record Fields(long total) {} @Migration(from = 1) void convert(Fields old) { sum = BigDecimal.valueOf(old.total(), 2); }""";
         String shown = "fee.units() + ' ' + sum + ' ' + t.get(1L) + t.get(2L)";
-        assertThat(app.upgrade(source(second, "case 'save' -> t.put(1L, t.get(1L));", shown)))
+        assertThat(app.upgradeKeepingNames(source(second, "case 'save' -> t.put(1L, t.get(1L));", shown)))
                 .isEmpty();
 
         assertThat(List.of(app.run("save"), app.run("save")))
