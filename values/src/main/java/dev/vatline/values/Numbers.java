@@ -3,10 +3,11 @@ package dev.vatline.values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.math.RoundingMode;
 import java.util.Set;
 
 /** Reads a number as another kind, or refuses it if that would change it. */
-final class Numbers {
+public final class Numbers {
     /** JSON has no numbers for the first three, and JavaScript writes a negative zero as 0. */
     private static final Set<String> AS_TEXT = Set.of("NaN", "Infinity", "-Infinity", "-0");
 
@@ -24,10 +25,10 @@ final class Numbers {
 
     /** JavaScript has no decimals, so one can also be text. */
     static BigDecimal decimal(ValueReader in) {
-        if (in.token() != ItemKind.TEXT) {
-            return decimal(number(in));
-        }
-        String text = in.text();
+        return in.token() == ItemKind.TEXT ? decimal(in.text()) : decimal(number(in));
+    }
+
+    public static BigDecimal decimal(String text) {
         try {
             if (text.length() <= LONGEST_TEXT_CHARS) {
                 return Cbor.bounded(new BigDecimal(text));
@@ -59,7 +60,7 @@ final class Numbers {
         return in.token() == ItemKind.TEXT && AS_TEXT.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
     }
 
-    /** A decimal such as 0.1 is the same as its nearest binary number if that is printed with the same digits. */
+    /** A decimal such as 0.1 is the same as its nearest binary number if that is printed with the same digits. Printers differ in how they round a tie. */
     private static void requireSame(Number given, Number nearest) {
         boolean isSame;
         if (given instanceof Double || given instanceof Float) {
@@ -68,13 +69,20 @@ final class Numbers {
             isSame = false;
         } else {
             BigDecimal digits = decimal(given);
-            BigDecimal rounded = new BigDecimal(nearest.doubleValue()).round(new MathContext(digits.precision()));
-            isSame = digits.compareTo(rounded) == 0 || digits.compareTo(new BigDecimal(nearest.toString())) == 0;
+            BigDecimal exact = new BigDecimal(nearest.doubleValue());
+            isSame = isRoundingOf(exact, digits, RoundingMode.HALF_UP)
+                    || isRoundingOf(exact, digits, RoundingMode.HALF_DOWN)
+                    || digits.compareTo(new BigDecimal(nearest.toString())) == 0
+                    || digits.compareTo(BigDecimal.valueOf(nearest.doubleValue())) == 0;
         }
         if (!isSame) {
             throw ValueException.wrongType("the number " + Values.quote(given.toString()) + " does not fit in "
                     + nearest.getClass().getSimpleName() + ": it would become " + nearest);
         }
+    }
+
+    private static boolean isRoundingOf(BigDecimal exact, BigDecimal digits, RoundingMode ties) {
+        return digits.compareTo(exact.round(new MathContext(digits.precision(), ties))) == 0;
     }
 
     private static BigDecimal decimal(Number number) {

@@ -92,6 +92,11 @@ public interface Scope {
         return false;
     }
 
+    /** Whether a time on a whole minute is written with its seconds. See {@link Times}. */
+    default boolean writesSeconds() {
+        return true;
+    }
+
     /** Whether {@link #wroteInOrder} is to be called. */
     default boolean notesOrders() {
         return false;

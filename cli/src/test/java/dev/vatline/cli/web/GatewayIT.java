@@ -39,15 +39,10 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "later", "errors", "rings"})
+    @ValueSource(
+            strings = {"calls", "order", "manual", "tokens", "unseen", "later", "errors", "rings", "plain-decimal"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
-    }
-
-    @Test
-    @ExpectedToFail(value = "JavaScript is given 12.50 as a string", withExceptions = AssertionError.class)
-    void aDecimalInPlainDataComesBackAsANumber() throws Exception {
-        Scripts.run(cluster, "gateway/plain-decimal.test.js");
     }
 
     @Test

@@ -96,6 +96,7 @@ public record Sample(
                         Map.of("$vat", "bank"),
                         Map.of("$reference", "o1"),
                         Map.of("$data", ""),
+                        Map.of("$decimal", "1.50"),
                         Map.of("7", "a", "@type", "b")),
                 any(random, Map.of(), Map.of(DayOfWeek.MONDAY, 8L, DayOfWeek.FRIDAY, 4L)),
                 any(random, new Fixed(random.nextInt(), 'é'), Floating.DAILY),

@@ -6,6 +6,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.Numbers;
 import dev.vatline.values.PlainRecord;
 import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
@@ -39,14 +40,15 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Values as JSON: on the command line, and in HTTP requests. An object whose only key is {@code $vat} or {@code
- * $reference} stands for a reference, so data of that form is wrapped in one whose only key is {@code $data}.
+ * $reference} stands for a reference, and one whose only key is {@code $decimal} for a number. So data of those forms is wrapped in one whose only key is {@code $data}.
  */
 public final class JsonValues {
     private static final int MOST_BYTES = 1 << 30;
     private static final String VAT_KEY = "$vat";
     private static final String REFERENCE_KEY = "$reference";
-    private static final String DATA_KEY = "$data";
-    private static final Set<Object> RESERVED_KEYS = Set.of(VAT_KEY, REFERENCE_KEY, DATA_KEY);
+    public static final String DECIMAL_KEY = "$decimal";
+    public static final String DATA_KEY = "$data";
+    private static final Set<Object> RESERVED_KEYS = Set.of(VAT_KEY, REFERENCE_KEY, DECIMAL_KEY, DATA_KEY);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
     private static final Pattern MEANT_AS_JSON =
             Pattern.compile("(?s)[\\[{\"].*|-?(0|[1-9]\\d*+)(\\.\\d++)?([eE][-+]?\\d++)?");
@@ -100,7 +102,7 @@ public final class JsonValues {
         return json instanceof List<?> items ? dated(items, dateMillis) : json;
     }
 
-    /** Replaces each <code>{"$vat": NAME}</code> and <code>{"$reference": NAME}</code> with a reference. */
+    /** Replaces each <code>{"$vat": NAME}</code> and <code>{"$reference": NAME}</code> with a reference, and each <code>{"$decimal": DIGITS}</code> with its number. */
     static List<@Nullable Object> link(List<?> arguments, FrontDesk desk) {
         return eachItem(arguments, argument -> linked(argument, desk));
     }
@@ -242,10 +244,13 @@ public final class JsonValues {
             return desk.lookup(name, "");
         } else if (fields.get(REFERENCE_KEY) instanceof String name) {
             return desk.shown(name);
+        } else if (fields.get(DECIMAL_KEY) instanceof String digits) {
+            return Numbers.decimal(digits);
         } else if (fields.get(DATA_KEY) instanceof Map<?, ?> data) {
             return eachField(data, field -> linked(field, desk));
         }
-        throw ValueException.wrongType("$vat and $reference take a name, and $data takes an object");
+        throw ValueException.wrongType(
+                "$vat and $reference take a name, $decimal takes a string, and $data takes an object");
     }
 
     private static @Nullable Object shown(@Nullable Object value, Map<?, ?> marks, Map<String, Remote> references) {

@@ -2,7 +2,9 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.values.Numbers;
 import dev.vatline.values.PlainRecord;
+import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -114,6 +116,10 @@ final class MessageReader {
             when wrapper.size() == 1 && wrapper.getFirst() instanceof List<?> items -> items(items);
             case List<?> form when !form.isEmpty() && form.getFirst() instanceof String tag -> tagged(tag, form);
             case List<?> other -> throw malformed(other);
+            case Map<?, ?> fields when DecimalForm.is(fields) -> decimal(fields.get(JsonValues.DECIMAL_KEY));
+            case Map<?, ?> wrapper
+            when DecimalForm.leadsToOne(wrapper) ->
+                dated((Map<?, ?>) Objects.requireNonNull(wrapper.get(JsonValues.DATA_KEY)));
             case Map<?, ?> fields -> dated(fields);
             // JavaScript has already rounded it, so no whole type may take it for exact.
             case Long number
@@ -121,6 +127,19 @@ final class MessageReader {
             case BigInteger number -> new BigDecimal(number);
             case null, default -> json;
         };
+    }
+
+    private @Nullable BigDecimal decimal(@Nullable Object json) {
+        try {
+            if (json instanceof String digits) {
+                return Numbers.decimal(digits);
+            }
+            discard(json);
+            throw ValueException.wrongType("$decimal takes a string");
+        } catch (ValueException wrong) {
+            refuse(Problems.notSent(wrong));
+            return null;
+        }
     }
 
     /** It is dated now, since its call may wait here across an upgrade. */

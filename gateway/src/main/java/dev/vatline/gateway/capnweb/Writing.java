@@ -125,6 +125,12 @@ final class Writing {
                 items(items, depth);
                 out.writeEndArray();
             }
+            case Map<?, ?> fields
+            when DecimalForm.leadsToOne(fields) -> {
+                out.writeStartObject().writeName(JsonValues.DATA_KEY);
+                fields(fields, depth + 1);
+                out.writeEndObject();
+            }
             case Map<?, ?> fields -> failureIn(fields).ifPresentOrElse(this::error, () -> fields(fields, depth));
             // Also the caller's own objects: if it knew them for its own, its next calls would overtake those under
             // way.

@@ -3,7 +3,6 @@ package dev.vatline.kernel.frame;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Names;
 import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ public record Context(
 
     /** For the rest of the chain, whose messages have the next serial numbers. */
     public Context ofRest(@Nullable Trace turn) {
-        CallId next = id == null ? null : new CallId(id.prefix(), Names.beside(id.name(), 1, Names.Kind.RECORD));
+        CallId next = id == null ? null : id.next();
         return new Context(turn, grant, charge, next);
     }
 

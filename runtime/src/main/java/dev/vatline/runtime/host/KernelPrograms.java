@@ -99,7 +99,8 @@ public final class KernelPrograms implements Programs, Surroundings {
             return services.run(delivery, directories);
         }
         if (classPath != null && delivery.program().isEmpty()) {
-            return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
+            return new TurnRunner(new TurnScope(delivery).atClusterVersion(topology.clusterVersion()), classPath)
+                    .run(directories);
         }
         try {
             return runDeployed(delivery);

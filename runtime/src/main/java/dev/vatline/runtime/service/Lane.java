@@ -66,7 +66,7 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
-        UUID key = id == null ? globalId() : new UUID(id.prefix(), id.name());
+        UUID key = id == null ? globalId() : id.key();
         Service queue = receipt == null ? service : receipt;
         queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
         // With references, and all that their promises lead to, the call may have to wait at the gate for memory.

@@ -1,0 +1,39 @@
+# Standard forms for what leaves the cluster
+
+Receivers validate what we send, and senders print what we read. Each change here had to leave saved keys, ids and fingerprints matching.
+
+## Times
+
+Java's `toString` leaves the seconds out on a whole minute, which is not RFC 3339. A value holds a time as that text, so the gateway cannot tell it from a string.
+
+| Option | Verdict |
+|---|---|
+| Add seconds where JSON is written | Rejected. It would change a string that only looks like a time. |
+| Write seconds, and nothing else | Rejected. A keyed request that is retried by a newer client would get another fingerprint. |
+| Drop `:00` from every text that is hashed | Rejected. Strings that had seconds would get other fingerprints. |
+| A CBOR tag on times | Rejected. Clients of 0.5.0 refuse a tag that they do not know. |
+| **Write seconds, and give that text a two-byte length** | Chosen. No release writes a short text so, and all read it. `Times` drops the seconds of a marked text wherever values are compared. |
+
+Vats write seconds from cluster version 6, so that both releases' nodes give one answer. A client writes them at once, since it encodes a call before it knows the version. What is already saved as plain data keeps its text, so a post that is attempted again has the same body.
+
+One case cannot match. A client of 0.5.0 hashes a vat's result as it is written. If it passes such a promise to `once`, and a retry asks the vat again after the raise, the two requests differ.
+
+## Ids
+
+A call's id is 64 random bits and a name, and its key was those two numbers. A key must be the same at every attempt, even if a backup from before the raise is restored and the lane takes the call again.
+
+So the id itself says which form its key has: from version 6 its name is of another kind, which needs no new encoding. The key then has 60 of the random bits, and all 61 bits of the name's kernel and serial number. `globalId()` is never computed twice, so it is valid at once.
+
+**Left open:** `callId()` in a call to a client's own object. A client of 0.5.0 joins the two numbers itself, and refuses a name whose top bit is set, which the variant needs. A newer client that set the bits would give an unanswered call another id just when it is delivered again, after the restart that upgrades the client. That could pay twice. It can change once those clients are no longer served.
+
+## Numbers
+
+A decimal is read as a double if it is that double, rounded to its own number of digits. We rounded a tie up, and C's `%.17g` rounds it to even, so 24 of 100 doubles that had been floats were refused. Either rounding now passes.
+
+A decimal such as 12.50 reaches JavaScript as a string, and is a string if it is sent back. A study and its review agreed that this is no bug, since no digit is lost. `{"$decimal": "12.50"}` lets JavaScript say otherwise. Cap'n Web had no escapes, so there `$data` is one only around that form, and other maps travel as before.
+
+The same readers agreed that a keyed POST with its keys in another order is the same request. Sorting every object before a vat sees it was rejected, since that changes what deployed programs see.
+
+## Changed tests
+
+`GatewayIT.aDecimalInPlainData*` and `WebPortIT.aRequestThatMeansAnotherOrder*` were expected failures. They now assert those two rules, as `plain-decimal.test.js` and `aKeyedRequestWithItsKeysInAnotherOrderIsTheSameRequest`.
