@@ -23,8 +23,9 @@ public final class Usage {
     /** A positional parameter's field has a value only for the null checker, and an empty list says nothing. */
     static void hideEmptyParts(CommandLine commandLine) {
         var sections = new HashMap<>(commandLine.getHelpSectionMap());
-        sections.put(SECTION_KEY_PARAMETER_LIST, help -> help.parameterList().replaceAll(" +Default:.*\\R", ""));
-        sections.put(SECTION_KEY_OPTION_LIST, help -> help.optionList().replaceAll(" +Default: ?(\\[]|null)?\\R", ""));
+        sections.put(SECTION_KEY_PARAMETER_LIST, help -> help.parameterList().replaceAll("(?m)^ +Default:.*\\R", ""));
+        sections.put(
+                SECTION_KEY_OPTION_LIST, help -> help.optionList().replaceAll("(?m)^ +Default: ?(\\[]|null)?\\R", ""));
         sections.put(
                 SECTION_KEY_EXIT_CODE_LIST_HEADING,
                 help -> help.exitCodeList().isEmpty() ? "" : "%nExit codes:%n".formatted());

@@ -31,7 +31,18 @@ class ErrorsTest {
     void noHelpShowsAnEmptyDefault() {
         assertThat(withSubcommands(Main.commandLine()).map(CommandLine::getUsageMessage))
                 .anyMatch(help -> help.contains("Default: 60"))
-                .allSatisfy(help -> assertThat(help).doesNotContainPattern("(?m)Default: *(\\[]|null)?$"));
+                .allSatisfy(help -> assertThat(help).doesNotContainPattern("(?m)^ *Default: *(\\[]|null)?$"));
+    }
+
+    @Test
+    void everyHelpHasAllTheWordsOfItsDescriptions() {
+        withSubcommands(Main.commandLine()).forEach(command -> {
+            String help = command.getUsageMessage().replaceAll("\\s", "");
+            command.getCommandSpec().args().stream()
+                    .filter(argument -> !argument.hidden())
+                    .flatMap(argument -> Stream.of(argument.description()))
+                    .forEach(line -> assertThat(help).contains(line.replaceAll("\\s", "")));
+        });
     }
 
     @Test

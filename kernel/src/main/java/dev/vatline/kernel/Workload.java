@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record Workload(
         int kernel, List<VatLoad> busiest, List<Inbox> inboxes, List<Unanswered> unanswered, boolean movesVats) {
-    /** What waits is mail that the vat has not read, and steps that are ready to run. */
+    /** What waits is mail that the vat has not read, steps that are ready to run, and calls for its parked or slowed objects. */
     public record Inbox(VatLoad load, long waiting) {
         private static final int FAR_SECONDS = 5;
         private static final int FAR_MESSAGES = 100;

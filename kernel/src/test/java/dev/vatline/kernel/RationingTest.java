@@ -5,10 +5,15 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +92,30 @@ class RationingTest {
         script.rig.clock.runUntil("it was near the cap", () -> sends > 50);
 
         assertThat(millisToPing()).isLessThan(2000);
+    }
+
+    @Test
+    void aCutCallsNoSlowedSenderParked() {
+        script.on("park", Play::parks);
+        client.ask(ann, "hire " + WORKERS, dam.promise());
+        script.rig.clock.runFor(1000);
+        client.tell(ann, "park");
+        client.tell(ann, "behind");
+        script.rig.clock.runFor(100);
+        Rows rows = script.rig.machines.get(1).rows;
+        assertThat(script.kernel(1).parkedTurns()).hasSize(1);
+
+        List<CutReader.Stage> stages = new ArrayList<>();
+        var _ = new CutReader(new CutReader.Listener() {
+                    @Override
+                    public void call(CutReader.Stage stage, Call call) {
+                        stages.add(stage);
+                    }
+                })
+                .start(1, rows);
+
+        assertThat(stages).filteredOn(CutReader.Stage.PARKED::equals).hasSize(2);
+        assertThat(stages).filteredOn(CutReader.Stage.INBOX::equals).hasSize(WORKERS - sends);
     }
 
     private long millisToPing() {

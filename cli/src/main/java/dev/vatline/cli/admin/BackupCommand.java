@@ -23,8 +23,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Copy a running cluster to a folder, as one consistent cut across all its kernels.",
             "",
-            "It needs a token that can operate, and must be able to reach every node. If a leader changes meanwhile,"
-                    + " it starts again. If it fails, it exits with 1 and leaves nothing."
+            "It needs a token that can operate, and must reach each kernel's leader, but not every node. If a leader changes during the"
+                    + " first pause, it starts again. If it fails, it exits with 1 and leaves nothing."
         })
 public final class BackupCommand implements Callable<Integer> {
     record StoppedSummary(int kernel, long rows, long bytes) {}

@@ -29,6 +29,9 @@ record Timeline(
         List<String> unheard) {
     static final int NO_CAUSE = -1;
 
+    /** A commit's time is the sum of two rounded figures. */
+    private static final long ROUNDING_MICROS = 10;
+
     /** One span, with the index of the one that it had to follow. */
     record Step(
             int nodeNumber,
@@ -119,12 +122,11 @@ record Timeline(
     }
 
     private static List<Integer> path(List<Step> steps) {
-        int last = 0;
-        for (int index = 1; index < steps.size(); index++) {
-            // Turns of one batch commit together, give or take rounding, and then the later one is the end.
-            if (steps.get(index).endMicros >= steps.get(last).endMicros || steps.get(index).cause == last) {
-                last = index;
-            }
+        long endMicros = steps.stream().mapToLong(Step::endMicros).max().orElseThrow();
+        // Turns of one batch commit together, and then the later one is the end.
+        int last = steps.size() - 1;
+        while (steps.get(last).endMicros < endMicros - ROUNDING_MICROS) {
+            last--;
         }
         SequencedSet<Integer> path = new LinkedHashSet<>();
         int step = last;

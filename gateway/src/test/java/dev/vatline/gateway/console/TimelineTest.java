@@ -64,6 +64,46 @@ class TimelineTest {
         assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1, 3);
     }
 
+    @Test
+    void aTraceEndsWithAParentThatCommittedAfterItsChild() {
+        List<TraceSpan> spans = List.of(
+                span(1, 0, TraceSpan.Kind.REQUEST, 0, 0),
+                committedAfter(300_000, span(2, 1, TraceSpan.Kind.CALL, 1, 193)),
+                committedAfter(80_000, span(3, 2, TraceSpan.Kind.CALL, 2, 351)));
+
+        Timeline timeline = Timeline.of(spans, MAP, List.of());
+
+        assertThat(timeline.steps().get(timeline.path().getLast()).endMicros()).isEqualTo(493_000);
+    }
+
+    @Test
+    void aTraceEndsWithTheLaterTurnOfOneBatchThoughItsTimeWasRoundedDown() {
+        List<TraceSpan> spans = List.of(
+                committedAfter(5_000, span(1, 0, TraceSpan.Kind.REQUEST, 0, 0)),
+                committedAfter(3_999, span(2, 1, TraceSpan.Kind.CALL, 0, 1)));
+
+        assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1);
+    }
+
+    private static TraceSpan committedAfter(long micros, TraceSpan span) {
+        return new TraceSpan(
+                span.trace(),
+                span.id(),
+                span.parent(),
+                span.kind(),
+                span.node(),
+                span.kernel(),
+                span.vat(),
+                span.method(),
+                span.failure(),
+                span.via(),
+                span.result(),
+                span.sequels(),
+                span.startMicros(),
+                span.ranMicros(),
+                micros);
+    }
+
     /** Its result is the promise {@code 100 + id}. */
     private static TraceSpan span(long id, long parent, TraceSpan.Kind kind, int node, long startMillis, Long... via) {
         return new TraceSpan(

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /** Finds what programs have saved and sent in a consistent cut, each thing exactly once. It changes nothing. */
@@ -102,9 +103,18 @@ public final class CutReader {
             }
         });
         Space.PACED_CALLS.forEach(rows, (_, in) -> listener.call(Stage.PACED, Call.readFields(in)));
-        Space.STALLED_CALLS.forEach(rows, (_, in) -> listener.call(Stage.PARKED, Call.readFields(in)));
+        Set<Long> parked = new HashSet<>();
+        Space.STALLS.forEach(rows, (key, in) -> {
+            if (Parking.Stall.read(in).parked != Names.NONE) {
+                parked.add(key.minor());
+            }
+        });
+        // An object also stalls while it waits to send near the cap, or for a large turn to be written.
+        LongFunction<Stage> stageOfStall = owner -> parked.contains(owner) ? Stage.PARKED : Stage.INBOX;
+        Space.STALLED_CALLS.forEach(
+                rows, (key, in) -> listener.call(stageOfStall.apply(key.major()), Call.readFields(in)));
         Space.OPEN_CALLS.forEach(rows, (_, in) -> listener.call(Stage.CLIENT, Call.readFields(in)));
-        return new SavedRows(kernel, rows)::read;
+        return new SavedRows(kernel, rows, stageOfStall)::read;
     }
 
     /**
@@ -135,7 +145,7 @@ public final class CutReader {
         /** Where each saved message that is ready to run waits. A kept call is there only once it has been retried. */
         private final Map<Long, Stage> ready = new HashMap<>();
 
-        SavedRows(int kernel, Rows rows) {
+        SavedRows(int kernel, Rows rows, LongFunction<Stage> stageOfStall) {
             this.rows = rows;
             Space.VATS.forEach(rows, (_, in) -> {
                 Vat vat = Vat.read(in);
@@ -149,7 +159,7 @@ public final class CutReader {
             Space.NOTICES.forEach(rows, (_, in) -> ready.put(in.name(), Stage.INBOX));
             Space.PACED_CONTINUATIONS.forEach(rows, (_, in) -> ready.put(in.name(), Stage.PACED));
             Space.STALLED_STEPS.forEach(
-                    rows, (_, in) -> ready.put(Parking.StalledStep.read(in).id(), Stage.PARKED));
+                    rows, (key, in) -> ready.put(Parking.StalledStep.read(in).id(), stageOfStall.apply(key.major())));
         }
 
         void read(Rows.Row row) {

@@ -83,7 +83,7 @@ public final class Hosting {
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
         protocol.connections.isStopped = moves::isStopped;
         protocol.connections.isAwaited = moves::isAwaited;
-        meters = new VatMeters(vats, agenda);
+        meters = new VatMeters(store, vats, agenda);
         heap = new Heap(store, settings, moves, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, moves, continuations, protocol);

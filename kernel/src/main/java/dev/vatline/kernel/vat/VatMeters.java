@@ -5,10 +5,17 @@ import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.Workload;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +30,15 @@ public final class VatMeters {
     /** Vats past this many in one period are not measured in it. A busy vat is among the first. */
     private static final int MOST_VATS = 50_000;
 
+    /** A report counts the calls of this many stalled objects at most, and of as many paced ones. */
+    private static final int MOST_HELD_OBJECTS = 1_000;
+
     private static final Meter IDLE = new Meter(0, 0);
 
     /** One vat's counts in one period. */
     private record Meter(long calls, long nanos) {}
 
+    private final Store store;
     private final Vats vats;
     private final Agenda agenda;
     private Map<Long, Agenda.Lane> present = new HashMap<>();
@@ -44,7 +55,8 @@ public final class VatMeters {
     private long totalNanos;
     private long totalSteps;
 
-    public VatMeters(Vats vats, Agenda agenda) {
+    public VatMeters(Store store, Vats vats, Agenda agenda) {
+        this.store = store;
         this.agenda = agenda;
         this.vats = vats;
     }
@@ -112,14 +124,25 @@ public final class VatMeters {
                 .toList();
     }
 
+    /** It includes the calls that objects have set aside, because they are parked or slowed. */
     public List<Workload.Inbox> longestInboxes(int limit) {
-        return vats.withWork()
-                .filter(vat -> !Names.isSystemVat(vat.id))
-                .map(vat -> new Workload.Inbox(of(vat.id, vat.name), vat.inbox.length() + vat.notices.length()))
-                .filter(inbox -> inbox.waiting() > 0)
+        Map<Long, Long> waiting = new TreeMap<>();
+        vats.withWork().forEach(vat -> waiting.put(vat.id, vat.inbox.length() + vat.notices.length()));
+        countHeldBack(Space.STALLS, row -> ((Parking.Stall) row).calls.length(), waiting);
+        countHeldBack(Space.PACES, row -> ((Pacing.Pace) row).calls.length(), waiting);
+        return waiting.entrySet().stream()
+                .filter(vat -> vat.getValue() > 0 && !Names.isSystemVat(vat.getKey()) && vats.isOpen(vat.getKey()))
+                .map(vat -> new Workload.Inbox(of(vat.getKey(), vats.nameOf(vat.getKey())), vat.getValue()))
                 .sorted(Comparator.comparingLong(Workload.Inbox::waiting).reversed())
                 .limit(limit)
                 .toList();
+    }
+
+    private void countHeldBack(Space space, ToLongFunction<Object> calls, Map<Long, Long> waiting) {
+        Table<?> table = store.tableOf(space);
+        for (Key key : table.keys(new Key(0, 0), new Key(Long.MAX_VALUE, 0), MOST_HELD_OBJECTS)) {
+            waiting.merge(key.major(), calls.applyAsLong(Objects.requireNonNull(table.skim(key))), Long::sum);
+        }
     }
 
     void called() {

@@ -18,11 +18,27 @@ import org.junit.jupiter.api.Test;
 class WorkloadReportTest {
     interface Worker extends Remote {
         void work();
+
+        void jam();
     }
 
-    static final class Idler extends Durable<Void> implements Worker {
+    interface Steps {
+        void fail();
+    }
+
+    static final class Idler extends Durable<Steps> implements Worker, Steps {
         @Override
         public void work() {}
+
+        @Override
+        public void jam() {
+            later().fail();
+        }
+
+        @Override
+        public void fail() {
+            throw new IllegalStateException("a bug");
+        }
     }
 
     private final World world = World.plan()
@@ -61,6 +77,20 @@ class WorkloadReportTest {
         world.run(Duration.ofSeconds(50));
         assertThat(workload().inboxes()).isEmpty();
         assertThat(operator.health().notices()).isEmpty();
+    }
+
+    @Test
+    void aVatWhoseCallsWaitBehindAParkedStepIsNamed() {
+        Worker worker = create("jammed");
+        worker.jam();
+        world.run(Duration.ofSeconds(1));
+        send(worker, 720);
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(workload().inboxes()).singleElement().satisfies(inbox -> {
+            assertThat(inbox.load().name()).isEqualTo("jammed");
+            assertThat(inbox.waiting()).isEqualTo(720);
+        });
     }
 
     private Worker create(String name) {
