@@ -66,6 +66,10 @@ public final class BalanceBench {
                 .javaOptions(javaOptions);
         if (settings.change == Change.GROW) {
             ClusterPlan.of(2 * settings.nodes).check();
+            if (plan.replicas() == 1) {
+                // A new cluster with one replica never gains a node.
+                plan.replicas(3).spread(true);
+            }
         }
         progress.accept("starting " + plan.describe());
         ChainBench.Settings load =

@@ -47,6 +47,9 @@ import picocli.CommandLine.Parameters;
 public final class OverrideCommand implements Callable<Integer> {
     private static final Duration RESUMING = Duration.ofSeconds(20);
 
+    /** By now a kernel has stopped again, if another that is up remembers what it has lost. */
+    private static final Duration ASKING_PEERS = Duration.ofSeconds(3);
+
     /** What the command asks of a cluster. Each call blocks. */
     interface Cluster {
         AdminReply override(int group, OverrideConsent consent);
@@ -134,6 +137,9 @@ public final class OverrideCommand implements Callable<Integer> {
                 reports -> groups.stream()
                         .allMatch(group -> refusals.containsKey(group) || new Health(reports).lead(group) != null),
                 RESUMING);
+        if (!givenUp.isEmpty()) {
+            after = cluster.await(_ -> false, ASKING_PEERS);
+        }
         Health health = new Health(after);
         List<String> failures = new ArrayList<>();
         for (int group : groups) {

@@ -165,6 +165,22 @@ class LostCommitsTest {
     }
 
     @Test
+    void aWipedKernelThatAnIdlePeerRemembersStopsAtItsOverrideAndNotAtItsNextCall() {
+        start(World.plan().replicas(1));
+        try (Client peer = clientOn(0, "east")) {
+            peer.await(peer.lookup(NAME, Book.class).add("paid"));
+        }
+        world.run(Duration.ofMinutes(2));
+        world.leaderOf(KERNEL).destroy();
+        heal();
+
+        assertThat(override(OverrideConsent.TO_LOSS)).isEqualTo(new AdminReply.Done());
+        world.run(Duration.ofSeconds(5));
+
+        assertStoppedAndNamed();
+    }
+
+    @Test
     void oneVoterOfThreeThatIsCutOffConfirmsNothingAfterAnOverride() {
         start(World.plan().spreadReplicas());
 

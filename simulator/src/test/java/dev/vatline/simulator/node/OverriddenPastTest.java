@@ -277,7 +277,7 @@ class OverriddenPastTest {
         makeCallsToLose();
         putBack(old);
         override();
-        dictateUnheardAndFollow();
+        dictateUnheardAndFollow(() -> {});
 
         assertThat(diary.get()).isEqualTo("afterlast");
     }
@@ -322,18 +322,21 @@ class OverriddenPastTest {
         }
         world.run(overrides == 0 ? Duration.ofMillis(200) : A_WHILE);
         putBack(old);
+        // A kernel that is overridden asks its peers what they remember, and would stop at the east's answer.
+        Cut unheard = world.isolate("east");
         if (overrides > 0) {
             override();
         }
-        dictateUnheardAndFollow();
+        dictateUnheardAndFollow(unheard::mend);
         return diary.get();
     }
 
-    private void dictateUnheardAndFollow() {
+    private void dictateUnheardAndFollow(Runnable onceCutOff) {
         Client third = world.clientProcess("third", "south", options -> options.onKernel(6))
                 .client();
         Scribe aide = third.await(third.lookup("aide", Scribe.class));
         Cut east = world.isolate("east");
+        onceCutOff.run();
         third.await(aide.dictate("after"));
         third.await(aide.diary()).write("last");
         Cut west = world.isolate("west");
