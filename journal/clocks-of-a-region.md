@@ -45,4 +45,4 @@ The setting ends the first, at its price. The [failure model](../docs/failure-mo
 | `ClocksTest.aWholeRegionThatSleptGivesItsOwnClientTheTrueTime`, `FewWitnessesTest.nineSleepers*` | The same faults and demands pass with the setting. Without it, the sleep is reported and misleads no other region. |
 | `FewWitnessesTest.theOnlyNode*` | The node's time does not go back, and `status` reports it once the clock is set. |
 
-A quarter of the random runs that disturb clocks now have nine nodes. Half of those with several regions have the setting, and may suspend a whole region. `WrongClockTest` removes the setting's rule, and demands that they notice.
+A quarter of the random runs that disturb clocks now have nine nodes. Half of those with three regions have the setting, and end by suspending a whole region. In the midst of other faults that found nothing, since the sleepers always got a sign first. `WrongClockTest` removes the setting's rule, and demands that they notice.

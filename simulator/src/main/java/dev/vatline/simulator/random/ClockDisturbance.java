@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Leaves some nodes' time behind, and demands that no vat then answers a call with a time from before that call. */
 record ClockDisturbance(World world, Setting setting, Recorder recorder, Client client) {
@@ -28,10 +29,33 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
             }
             world.suspend(sleepers(nodes, dice), length);
         }
+        askForTheTime(performers());
+    }
+
+    /** Nothing from a region that stayed awake, not even a lookup's answer, arrives before the calls have run. */
+    void suspendARegionWithNoSign() {
+        String region = setting.regionNames().getFirst();
+        List<Performer> performers = performers();
+        world.run(Duration.ofSeconds(10));
+        var cut = world.isolate(region);
+        world.suspend(world.nodesIn(region), Duration.ofSeconds(20));
+        askForTheTime(performers);
+        world.run(Duration.ofMillis(300));
+        cut.mend();
+        world.heal();
+    }
+
+    private List<Performer> performers() {
+        return IntStream.range(0, setting.vats())
+                .mapToObj(vat -> client.lookup("v" + vat, Performer.class))
+                .toList();
+    }
+
+    private void askForTheTime(List<Performer> performers) {
         long earliestMillis = world.now().minus(RandomRun.CLOCK_SLACK).toEpochMilli();
-        for (int vat = 0; vat < setting.vats(); vat++) {
+        for (int vat = 0; vat < performers.size(); vat++) {
             String name = "v" + vat;
-            var _ = client.future(client.lookup(name, Performer.class).time()).thenAccept(millis -> {
+            var _ = client.future(performers.get(vat).time()).thenAccept(millis -> {
                 if (millis < earliestMillis) {
                     recorder.add(new Step(name, millis, new Event.Timed(earliestMillis, 0)));
                 }
@@ -39,7 +63,7 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
         }
     }
 
-    /** One node, or fewer than half. They are often neighbours, but a whole region of three or more only if it asks others. */
+    /** One node, or fewer than half. They are often neighbours, but never a whole region of three or more, which cannot tell. */
     private List<SimulatedNode> sleepers(List<SimulatedNode> shuffled, SplittableRandom dice) {
         List<SimulatedNode> nodes = new ArrayList<>(shuffled);
         if (dice.nextBoolean()) {
@@ -52,7 +76,7 @@ record ClockDisturbance(World world, Setting setting, Recorder recorder, Client 
             List<SimulatedNode> region = world.nodesIn(node.host().region());
             long awake =
                     region.stream().filter(each -> !sleepers.contains(each)).count();
-            if (sleepers.size() < wanted && (region.size() < 3 || awake > 1 || setting.otherRegionsConfirmTime())) {
+            if (sleepers.size() < wanted && (region.size() < 3 || awake > 1)) {
                 sleepers.add(node);
             }
         }

@@ -156,6 +156,9 @@ public final class RandomRun {
         recorder.bugs.setActive(false);
         world.heal();
         areFaultsOn = false;
+        if (setting.otherRegionsConfirmTime()) {
+            new ClockDisturbance(world, setting, recorder, director.client).suspendARegionWithNoSign();
+        }
         if (setting.hasUnmountedStart()) {
             startUnmounted(world);
         }

@@ -302,7 +302,7 @@ public record Setting(
     }
 
     boolean otherRegionsConfirmTime() {
-        return chores.contains(Chore.DISTURB_CLOCKS) && regions > 1 && new SplittableRandom(seed * 79).nextBoolean();
+        return chores.contains(Chore.DISTURB_CLOCKS) && regions > 2 && new SplittableRandom(seed * 79).nextBoolean();
     }
 
     List<String> regionNames() {
