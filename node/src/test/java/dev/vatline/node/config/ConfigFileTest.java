@@ -110,6 +110,15 @@ class ConfigFileTest {
     }
 
     @Test
+    void onlyAClusterOfAnEarlierReleaseKeepsAWildcardAsAFoundersAddress() throws IOException {
+        String earlier = SAMPLE.replace("10.0.0.2:7400", "0.0.0.0:7400");
+
+        assertThat(read(earlier).listen().isWildcard()).isTrue();
+        assertThatThrownBy(() -> read(earlier.replaceFirst("admin_token_sha256.*", "")))
+                .hasMessageContaining(":15: cluster.nodes.address must be one that other machines can reach");
+    }
+
+    @Test
     void securesTheWebPortUnlessToldNotTo() throws IOException {
         assertThat(read(SAMPLE).web().identity().key()).isEqualTo(folder.resolve("some.pem"));
         assertThat(read(SAMPLE + "tls = false").web().identity()).isNull();
