@@ -12,6 +12,13 @@ import java.util.random.RandomGenerator;
 
 /** A machine outside the cluster that runs the real {@link Client}. */
 public final class SimulatedClient {
+    /** Ends the program's wait in a client whose process has been killed. */
+    public static final class Died extends IllegalStateException {
+        private Died(String process) {
+            super("the process of the client " + process + " has been killed");
+        }
+    }
+
     private final Host host;
     private final ClientOptions options;
     private final Supplier<SimulatedProcess> processes;
@@ -46,6 +53,11 @@ public final class SimulatedClient {
     /** The loop of the latest process. Tasks on it die with that process. */
     public Loop loop() {
         return loop;
+    }
+
+    /** Whether the latest process has been killed. */
+    public boolean isDead() {
+        return process.isDead();
     }
 
     /** Kills the process. Its session stays until it expires, or until a later process takes it over by name. */
@@ -85,7 +97,13 @@ public final class SimulatedClient {
     private void launch() {
         process = processes.get();
         loop = process.newLoop();
-        client = Client.open(options, loop, host, random, waiter);
+        SimulatedProcess own = process;
+        client = Client.open(options, loop, host, random, done -> {
+            waiter.waitUntil(() -> done.getAsBoolean() || own.isDead());
+            if (!done.getAsBoolean()) {
+                throw new Died(host.name());
+            }
+        });
         ended = client.ended();
         saved = client.saved();
     }

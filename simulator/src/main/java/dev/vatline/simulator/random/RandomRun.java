@@ -87,6 +87,9 @@ public final class RandomRun {
         try {
             List<Violation> violations = run.play();
             failure = violations.isEmpty() ? null : Story.explain(violations.getFirst(), run.history);
+            if (failure == null && KeyedRun.isPartOf(setting)) {
+                failure = KeyedRun.play(setting).orElse(null);
+            }
         } catch (RuntimeException | AssertionError error) {
             StringWriter trace = new StringWriter();
             error.printStackTrace(new PrintWriter(trace));

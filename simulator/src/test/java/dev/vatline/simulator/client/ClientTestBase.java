@@ -1,6 +1,7 @@
 package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.vatline.api.Blueprint;
@@ -10,7 +11,6 @@ import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -38,10 +38,10 @@ abstract class ClientTestBase {
         return LongStream.range(0, count).boxed().toList();
     }
 
-    /** Kills a process whose {@code once} has waited for a second. The timeout only brings the test back from the wait. */
-    void dieDuring(SimulatedClient process, Consumer<Duration> waitThatEndsAfter) {
-        assertFails(() -> waitThatEndsAfter.accept(Duration.ofSeconds(1)), Failure.Certainty.UNKNOWN, "Timeout");
-        process.crash();
+    /** Kills a process once it has waited for a second. */
+    void dieDuring(SimulatedClient process, ThrowingCallable wait) {
+        world.after(Duration.ofSeconds(1), process::crash);
+        assertThatThrownBy(wait).isInstanceOf(SimulatedClient.Died.class);
     }
 
     double millisFor(Runnable action) {

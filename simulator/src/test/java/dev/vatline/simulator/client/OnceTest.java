@@ -299,12 +299,12 @@ class OnceTest extends ClientTestBase {
     void aRetryIsAnsweredThoughTheCrashBrokeAPromiseThatTheFirstAttemptPassed() {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Client first = client;
-        dieDuring(process, limit -> pay(100, limit, _ -> first.promise(new CompletableFuture<>())));
+        dieDuring(process, () -> pay(100, _ -> first.promise(new CompletableFuture<>())));
 
         client = process.restart();
 
-        assertThat(client.await(pay(100, Duration.ofMinutes(1), Promise::of))).isOne();
-        assertFails(() -> client.await(pay(999, Duration.ofMinutes(1), Promise::of)), NOT_RUN, "KeyReused");
+        assertThat(client.await(pay(100, Promise::of))).isOne();
+        assertFails(() -> client.await(pay(999, Promise::of)), NOT_RUN, "KeyReused");
     }
 
     @Test
@@ -330,7 +330,7 @@ class OnceTest extends ClientTestBase {
         operator.await(operator.create("payer", Paying.class, Blueprint.of(Payer.class)));
         Promise<Long> code = find("ann").pending();
         Paying payer = client.lookup("payer", Paying.class);
-        dieDuring(process, limit -> client.once("key", limit, () -> payer.pay(100, code)));
+        dieDuring(process, () -> client.once("key", () -> payer.pay(100, code)));
         client = process.restart();
 
         Promise<Long> next = find("bob").pending();
@@ -354,10 +354,10 @@ class OnceTest extends ClientTestBase {
         assertThat(next.kernel()).isBetween(WEST, SOUTH - 1);
     }
 
-    private Promise<Integer> pay(long cents, Duration timeout, Desk.Listener listener) {
+    private Promise<Integer> pay(long cents, Desk.Listener listener) {
         Paying payer = client.await(client.lookup("payer", Paying.class));
         Promise<Long> code = payer.ask(client.export(Desk.Listener.class, listener));
-        return client.once("payment", timeout, () -> payer.pay(cents, code));
+        return client.once("payment", () -> payer.pay(cents, code));
     }
 
     /** Each pair of letters names two desks. */

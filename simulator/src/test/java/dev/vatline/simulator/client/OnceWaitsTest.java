@@ -164,7 +164,7 @@ class OnceWaitsTest extends ClientTestBase {
     void aRetryRunsThoughTheCrashBrokeTheTargetOfTheFirstAttempt() {
         Desk never = client.promise(new CompletableFuture<Desk>()).as(Desk.class);
         var _ = client.export(Desk.Listener.class, Promise::of).hear(1);
-        dieDuring(process, limit -> client.once("key", limit, () -> never.note(1)));
+        dieDuring(process, () -> client.once("key", () -> never.note(1)));
         client = process.restart();
 
         Desk payee =

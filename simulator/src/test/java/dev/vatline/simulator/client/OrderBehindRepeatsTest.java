@@ -147,8 +147,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
         own.resolver().resolve(find("bob").next());
         dieDuring(
                 process,
-                limit -> client.once(
-                        "first", limit, () -> own.promise().as(Desk.class).note(1)));
+                () -> client.once("first", () -> own.promise().as(Desk.class).note(1)));
         client = process.restart();
 
         Deferred<Desk> again = client.newPromise();
@@ -334,7 +333,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
 
     private void sendOnTheSlowPromiseAndDie() {
         Desk desk = find("bob").next();
-        dieDuring(process, limit -> client.once("first", limit, () -> desk.note(1)));
+        dieDuring(process, () -> client.once("first", () -> desk.note(1)));
         client = process.restart();
     }
 
