@@ -284,6 +284,7 @@ public final class Health {
                         newFolders().filter(_ -> !wantsMoves()),
                         skippedSearches(),
                         new UpgradeProgress(reports).notice().stream(),
+                        new UpgradeProgress(reports).olderClients().stream(),
                         new ZoneWarnings(reports).notices().stream(),
                         CertificateWarnings.notices(reports).stream(),
                         ofTime,

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.charter.Labels;
 import java.util.List;
 import java.util.Optional;
 
@@ -51,6 +52,21 @@ public record UpgradeProgress(AdminReply.Reports reports) {
                 .orElse(
                         "every node has version %1$d. Any can still go back, until `vatline cluster-version --raise-to %1$d`"
                                 .formatted(next)));
+    }
+
+    /** Names the clients that have yet to be upgraded. */
+    Optional<String> olderClients() {
+        List<String> tokens = reports.nodes().stream()
+                .flatMap(node -> node.versions().olderTokens())
+                .distinct()
+                .sorted()
+                .map(Labels::printable)
+                .toList();
+        return tokens.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "clients of 0.5.0 use these tokens: " + Health.someOf(tokens)
+                                + ". Rebuild them with this release, since a crash can lose a call that waits behind their `once`");
     }
 
     private boolean isMigrating() {

@@ -2,6 +2,7 @@ package dev.vatline.node.client;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -19,6 +20,7 @@ import dev.vatline.platform.wire.ToNode;
 import dev.vatline.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +117,12 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     static String outOfTurn(ToNode message) {
         return message.getClass().getSimpleName() + " is out of turn";
+    }
+
+    /** The name of its token, if it has a session and is a program's client of an earlier release. */
+    Optional<String> tokenIfOlder() {
+        boolean isOlder = isAttached() && clientsNewest < Versions.OF_RELEASE.newest() && !self.isOfNode(token);
+        return isOlder ? Optional.of(token.name()) : Optional.empty();
     }
 
     boolean isAttached() {

@@ -24,6 +24,14 @@ public final class LoopClients {
         return (int) ports.stream().filter(ClientPort::isAttached).count();
     }
 
+    /** By their names. */
+    public List<String> tokensOfOlderClients() {
+        return ports.stream()
+                .flatMap(port -> port.tokenIfOlder().stream())
+                .distinct()
+                .toList();
+    }
+
     public void charterChanged() {
         List.copyOf(ports).forEach(ClientPort::charterChanged);
     }

@@ -137,7 +137,8 @@ final class Payer {
         if (!payment.isByOwnPromise) {
             return till;
         }
-        if (dice.nextBoolean()) {
+        // A promise of its own that is only passed is not waited for, so it must be decided first.
+        if (payment.form == Form.PASSES_THE_TILL || dice.nextBoolean()) {
             Deferred<Till> own = client.newPromise();
             own.resolver().resolve(till);
             return own.promise().as(Till.class);

@@ -11,6 +11,9 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.wire.session.Fingerprint;
@@ -210,6 +213,22 @@ class EarlyRequestsTest extends ClientTestBase {
 
         assertFails(() -> client.await(client.once("key", () -> counter.count(desks))), UNKNOWN, "KeyReused");
         assertThat(client.await(counter.count(Set.of()))).isEqualTo(2);
+    }
+
+    @Test
+    void statusNamesTheTokenOfAnOldClientWhileItHasASession() {
+        client.kernel();
+        assertThat(notices()).singleElement().asString().startsWith("clients of 0.5.0 use these tokens: admin.");
+
+        restart();
+        client.kernel();
+
+        assertThat(notices()).isEmpty();
+    }
+
+    private List<String> notices() {
+        var reports = (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()));
+        return new Health(reports).notices();
     }
 
     private void assertCompared(Function<String, Promise<?>> request, Object result) {

@@ -4,6 +4,7 @@ import static dev.vatline.wire.session.Fingerprint.mix;
 import static dev.vatline.wire.session.Fingerprint.term;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.platform.Connection;
@@ -168,7 +169,12 @@ final class EarlySender {
 
         @Override
         public void greet(Function<@Nullable String, byte[]> hello) {
-            inner.greet(hello);
+            inner.greet(node -> {
+                var said = (ToNode.Hello) ToNode.decode(hello.apply(node));
+                return new ToNode.Hello(
+                                said.version(), said.cluster(), said.token(), said.mapVersion(), new Versions(4, 5))
+                        .encode();
+            });
         }
 
         @Override
