@@ -147,11 +147,14 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
-| [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result |
+| [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result. The wait has since moved to the caller. |
 | [Small keys](small-keys.md) | One row for an idempotency key, expiry in passes, and why a POST stays slow |
 | [Flat keys](flat-keys.md) | Why a key cost more as others piled up: rows that scatter, and a filter of the keys on disk |
 | [Cheaper POSTs](cheaper-posts.md) | Going straight to the right host, books of tickets, and the benchmark's caller |
-| [Early requests](early-requests.md) | Sending a `once` before its promises settle, so that no answer passes it |
+| [Early requests](early-requests.md) | Sending a `once` before its promises settle, so that no answer passes it. Only 0.5.0's clients do. |
+| [`once` waits](once-waits.md) | Waiting in the caller, so that nothing is held back; `resultOf`; and `once` in the random runs |
+| [A slowed worker](slowed-worker.md) | Why an answer may pass no call, and how the calls in front of it stay few |
+| [The client in an application's JVM](client-in-applications.md) | The JVM's cache of names, modules, and closing on an interrupted thread |
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |

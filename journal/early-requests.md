@@ -1,5 +1,7 @@
 # A first keyed request can be sent early
 
+**Only clients of 0.5.0 do this.** Since 0.6.0 [`once` waits in its caller](once-waits.md). The session's side stays while those clients are served.
+
 ## The problem
 
 A keyed request [waits in the client](keyed-requests.md) for its promises. An answer that passes it can be saved while a crash loses the request. An answer that waits for it hangs, if those promises need the answer.
@@ -43,7 +45,7 @@ The session cannot tell a lane from a vat, so a lookup's term has two values, an
 
 ## What is left
 
-Each has a test in `EarlyRequestsTest` that is expected to fail.
+These remain in 0.5.0's client.
 
 - A retry gets `UNKNOWN` if the crash broke one of the early request's promises, since the first request has then run with a failure, and if they number over 1,000, or a lane is beyond the first six lookups.
 - A repeat can hold up an answer, through a plain call behind it. Its promise, or its first request's, may need that answer. So after a minute [the answer passes](bugs/call-overtook-after-a-retry-was-given-up.md), and a crash then loses that call.

@@ -1,5 +1,7 @@
 # Keyed requests wait in the client
 
+**The client no longer holds requests.** Since 0.6.0 [`once` waits in its caller](once-waits.md), which is this page's rejected third option. What it says of fingerprints and stored keys still holds.
+
 ## The problem
 
 `once` sent its request at once, unresolved promises and all. Two processes know one object by different promises, so the session could not tell whether a repeat was the same request until those had settled.

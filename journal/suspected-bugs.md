@@ -6,8 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| Keys | In one process, a true retry of `once` may get `NOT_RUN` if its own object was published between the attempts. |
-| `saved()` | An earlier one that is still open may use up the news of another thread's refused `void` call. |
 | `override` | Once, overriding a wiped kernel with one replica, which others remembered, exited with 0. `status` said that it served, and `abandon` refused, but it stopped at the next request. |
 
 ## Could stop, wait or leak
@@ -35,5 +33,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Suspected | What a test showed |
 |---|---|
 | A feed's entry from an earlier release can be too large to read. | It is a known issue, for the second release alone: the first had no feeds, and the third has the limit. An entry of 74,000 promises of 1,400 bytes fails with `TooLarge`. |
+| A true retry of `once` may get `NOT_RUN` if its own object was published between the attempts. | It was real, and [is fixed](once-waits.md#two-suspected-wrong-answers). |
+| An earlier `saved()` that is still open may use up the news of another thread's refused call. | It was real, and [is fixed](once-waits.md#two-suspected-wrong-answers). |
 | A JavaScript result is kept, and its failure is not listed, if only a field was awaited and then given up. | It is no bug. The package gives that wait an id of its own, which no disposal releases. So the wait is still open, and is given the failure. `unseen.test.js` shows that. |
 | `chaos --spread` reports no recovery when it restarts a node 6 s after a region froze. | The fault was unfair, since a frozen process's TCP still answers. 417f7be5 made that region go silent, as a destroyed one does. A run with that fault then recovered, with no violation in 60,810 calls. |

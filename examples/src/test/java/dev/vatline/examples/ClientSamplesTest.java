@@ -89,6 +89,9 @@ class ClientSamplesTest {
 
             assertThat(client.await(left)).isEqualTo(300);
         }
+        long left = client.await(client.resultOf("payment-" + id, Long.class));
+
+        assertThat(left).isEqualTo(300);
         assertThat(client.await(payee.history(10))).containsExactly(200L);
     }
 
