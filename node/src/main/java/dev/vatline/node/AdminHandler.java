@@ -4,7 +4,6 @@ import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_A_MEMBER;
 import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
 
 import dev.vatline.kernel.Kernel;
-import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.admin.AdminReply;
@@ -13,6 +12,7 @@ import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.PagedAnswer;
+import dev.vatline.node.audit.DecisionCopier;
 import dev.vatline.node.audit.KernelChanges;
 import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.backup.CutKeeper;
@@ -31,6 +31,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.VatLog;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,6 +43,7 @@ record AdminHandler(
         Shards shards,
         AdminRouter router,
         OverrideEntries overrides,
+        DecisionCopier decisions,
         Denials denials,
         VatLog vatLog,
         Consumer<Consumer<NodeReport>> reports) {
@@ -64,8 +66,7 @@ record AdminHandler(
             case AdminRequest.Signed(String who, AdminRequest.Change change) -> make(change, who, reply);
             case AdminRequest.Examine(int kernel, Query query) ->
                 withDriver(kernel, reply, driver -> PagedAnswer.start(driver, shards.of(kernel).loop, query, reply));
-            case AdminRequest.KeepEntry(AuditEntry entry) ->
-                withKeeper(reply, keeper -> keeper.keep(entry, () -> reply.accept(new AdminReply.Done())));
+            case AdminRequest.KeepEntry(AuditEntry entry) -> withKeeper(reply, keeper -> keeper.keep(entry, reply));
             case AdminRequest.ReadEntries from -> withKeeper(reply, keeper -> keeper.readEntries(from, reply));
             case AdminRequest.KeepCopies batch ->
                 withKeeper(reply, keeper -> keeper.copies().keep(batch, reply));
@@ -105,12 +106,8 @@ record AdminHandler(
     private void make(AdminRequest.Change change, String who, Consumer<AdminReply> reply) {
         switch (change) {
             case AdminRequest.Decide decide -> decide(decide, who, reply);
-            case AdminRequest.Break(int kernel, Breakage order) ->
-                change(
-                        kernel,
-                        leader -> new KernelChanges(leader, who).breakPromise(order),
-                        "it has settled or moved on since it was looked at",
-                        reply);
+            case AdminRequest.Break order ->
+                audited(order.kernel(), leader -> new KernelChanges(leader, who).breakPromise(order), reply);
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
             case AdminRequest.OverrideGate(int group, List<Integer> present, var _) ->
                 overrideGate(group, present, who, reply);
@@ -142,7 +139,21 @@ record AdminHandler(
             reply.accept(new AdminReply.Refused("a request can name at most " + AdminRequest.Decide.MOST_IDS + " ids"));
             return;
         }
-        count(request.kernel(), leader -> new KernelChanges(leader, who).decide(request), reply);
+        audited(request.kernel(), leader -> new KernelChanges(leader, who).decide(request), reply);
+    }
+
+    private void audited(int kernel, Function<Kernel, AdminReply> work, Consumer<AdminReply> reply) {
+        var answer = new CompletableFuture<AdminReply>();
+        withDriver(
+                kernel,
+                reply,
+                driver -> driver.change(leader -> answer.complete(work.apply(leader)), _ -> {
+                    if (answer.join() instanceof AdminReply.Refused) {
+                        reply.accept(answer.join());
+                    } else {
+                        decisions.confirm(driver, answer.join(), reply);
+                    }
+                }));
     }
 
     private void count(int kernel, ToIntFunction<Kernel> work, Consumer<AdminReply> reply) {

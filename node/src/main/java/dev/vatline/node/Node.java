@@ -16,6 +16,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.audit.AuditCopier;
 import dev.vatline.node.audit.AuditedRequests;
+import dev.vatline.node.audit.DecisionCopier;
 import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.charter.Amendment;
@@ -140,7 +141,10 @@ public final class Node implements Acceptor {
                 this::keeperCopies);
         var denials = new Denials(
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::charterChanged));
-        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, denials, opener.vatLog(), this::report);
+        var decisions = new DecisionCopier(
+                firstLoop, self, adminRouter, kernel -> shards.of(kernel).loop, () -> time.nowMillis(firstLoop));
+        adminHandler = new AdminHandler(
+                self, shards, adminRouter, overrides, decisions, denials, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, hasPast(), this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -148,7 +152,7 @@ public final class Node implements Acceptor {
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,
-                new AuditedRequests(firstLoop, overrides, adminHandler::takeFromClient)::take);
+                new AuditedRequests(firstLoop, adminRouter, overrides, adminHandler::takeFromClient)::take);
     }
 
     /**

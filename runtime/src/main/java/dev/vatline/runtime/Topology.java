@@ -55,6 +55,11 @@ public interface Topology {
         return destinationOf(kernel) != kernel;
     }
 
+    /** Up to two kernels whose commits outlive all of this one's disks, and its region if any do. A small cluster has none. */
+    default List<Integer> kernelsApartFrom(int kernel) {
+        return List.of();
+    }
+
     /** Tells a cluster from the one whose backup it was restored from. */
     default long fingerprint() {
         return 0;

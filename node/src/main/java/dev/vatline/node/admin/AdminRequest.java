@@ -180,7 +180,7 @@ public sealed interface AdminRequest {
     /** As {@link ReadEntries}, for the keepers' copies of abandoned kernels' entries. A page before the last may be empty. */
     record ReadCopies(long fromMillis, long fromNumber) implements AdminRequest {}
 
-    /** Has a kernel store copies of the keepers' entries. It is safe to repeat. Only a node can send this. */
+    /** Has a kernel store copies of another group's entries. It is safe to repeat. Only a node can send this. */
     record KeepMapEntries(int kernel, List<AuditEntry> entries) implements AdminRequest {}
 
     /** Gets the {@link AdminReply.Part} after so many rows of a confirmed cut, from any replica. It is not passed on. */

@@ -2,15 +2,17 @@ package dev.vatline.node.audit;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.directory.AuditEntry;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Lists an operator's collection of cycles, which nodes also do by themselves. */
-public record AuditedRequests(Loop loop, OverrideEntries entries, Handler handler) {
+public record AuditedRequests(Loop loop, AdminRouter router, OverrideEntries entries, Handler handler) {
+    private static final String COLLECT = "collect";
+
     /** Takes a client's request, and replies on the first loop. */
     public interface Handler {
         void take(AdminRequest request, String who, Consumer<AdminReply> reply);
@@ -24,26 +26,30 @@ public record AuditedRequests(Loop loop, OverrideEntries entries, Handler handle
         }
     }
 
-    private void collect(AdminRequest.Collect order, String who, Consumer<AdminReply> reply) {
-        AuditEntry entry = started(
-                who, "collect", Charter.show(order.kernel()), "up to " + Words.count(order.objects().length, "object"));
-        var answer = new CompletableFuture<AdminReply>();
-        entries.around(
-                entry,
-                then -> handler.take(order, who, given -> {
-                    answer.complete(given);
-                    then.accept(given instanceof AdminReply.Decided);
-                }),
-                _ -> {
-                    if (answer.join() instanceof AdminReply.Unavailable) {
-                        entries.add(entry, () -> reply.accept(answer.join()));
-                    } else {
-                        reply.accept(answer.join());
-                    }
-                });
+    /** Whether an entry is given to the keepers before its action, which they can so refuse. */
+    public static boolean isAskedFirst(AuditEntry entry) {
+        return entry.action().equals(COLLECT) && entry.outcome().equals(AuditEntry.STARTED);
     }
 
-    private AuditEntry started(String who, String action, String subject, String detail) {
-        return new AuditEntry(loop.wallMillis(), who, action, subject, detail, AuditEntry.STARTED);
+    private void collect(AdminRequest.Collect order, String who, Consumer<AdminReply> reply) {
+        String detail = "up to " + Words.count(order.objects().length, "object");
+        var entry = new AuditEntry(
+                loop.wallMillis(), who, COLLECT, Charter.show(order.kernel()), detail, AuditEntry.STARTED);
+        router.keep(entry, kept -> {
+            if (kept instanceof AdminReply.Done) {
+                handler.take(
+                        order, who, answer -> entries.add(entry.ending(outcomeOf(answer)), () -> reply.accept(answer)));
+            } else {
+                reply.accept(kept);
+            }
+        });
+    }
+
+    private static String outcomeOf(AdminReply answer) {
+        return switch (answer) {
+            case AdminReply.Decided _ -> AuditEntry.DONE;
+            case AdminReply.Unavailable _ -> AuditEntry.STARTED;
+            default -> "failed: " + answer.reason();
+        };
     }
 }

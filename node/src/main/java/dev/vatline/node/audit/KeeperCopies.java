@@ -11,6 +11,7 @@ import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.AuditRetention;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +52,27 @@ public record KeeperCopies(Leadership leadership, Self self) {
         return ofMap == null ? unsent(copies()) : ofMap;
     }
 
+    /** The time from which the keepers' own entries have no copy yet. There is none if no kernel could keep one. */
+    public OptionalLong uncopiedSinceMillis() {
+        CopyMarks.Sent sent = progress(own());
+        return sent == null ? OptionalLong.empty() : OptionalLong.of(sent.next().timeMillis());
+    }
+
     private @Nullable Unsent unsent(KeeperEntries part) {
+        CopyMarks.Sent sent = progress(part);
+        if (sent == null) {
+            return null;
+        }
+        AdminReply.Entries page = part.read(sent.next(), _ -> true);
+        return page.entries().isEmpty() ? null : new Unsent(part, sent.kernel(), page);
+    }
+
+    /** The kernel that should have the copies, and how far it does. Null if all kernels are on the keepers' nodes. */
+    private CopyMarks.@Nullable Sent progress(KeeperEntries part) {
         CopyMarks.Sent sent = new CopyMarks(leadership.rows()).sent(part.space());
         int present = sent == null ? Charter.KEEPERS : sent.kernel();
         List<Integer> keepers = self.charter().keepers().replicas();
-        Seat safest = self.map().liveKernels().stream()
+        return self.map().liveKernels().stream()
                 .filter(seat -> !keepers.containsAll(seat.replicas()))
                 .min(Comparator.comparing((Seat seat) -> 2
                                         * seat.replicas().stream()
@@ -63,14 +80,10 @@ public record KeeperCopies(Leadership leadership, Self self) {
                                                 .count()
                                 > seat.replicas().size())
                         .thenComparing(seat -> seat.kernel() != present))
+                .map(safest -> safest.kernel() == present
+                        ? sent
+                        : new CopyMarks.Sent(safest.kernel(), new AuditRetention.Key(0, 0)))
                 .orElse(null);
-        if (safest == null) {
-            return null;
-        }
-        AuditRetention.Key from =
-                sent != null && safest.kernel() == present ? sent.next() : new AuditRetention.Key(0, 0);
-        AdminReply.Entries page = part.read(from, _ -> true);
-        return page.entries().isEmpty() ? null : new Unsent(part, safest.kernel(), page);
     }
 
     /** Does nothing if an entry has been added among these, or changed, while they were on their way. */

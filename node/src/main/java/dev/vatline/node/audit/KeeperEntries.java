@@ -42,12 +42,20 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
     }
 
     void add(AuditRetention.Key key, AuditEntry entry) {
-        new AuditRetention(this).add(key, entry);
+        if (space == SPACE) {
+            new AuditRetention(this).add(key, entry);
+        } else {
+            new AuditRetention(this).addCopy(key, entry);
+        }
         CopyMarks marks = new CopyMarks(rows);
         CopyMarks.Sent sent = marks.sent(space);
         if (sent != null && key.isBefore(sent.next())) {
             marks.setSent(space, new CopyMarks.Sent(sent.kernel(), key));
         }
+    }
+
+    public boolean hasRoomFor(AuditEntry entry) {
+        return new AuditRetention(this).hasRoomFor(entry);
     }
 
     /** The lines that have this entry, whatever their outcomes and ids. */

@@ -8,9 +8,12 @@ import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.values.directory.AuditRetention;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,12 +22,23 @@ import java.util.Map;
 
 /** Makes an operator's changes in a kernel, and adds those that took effect to the audit log. */
 public record KernelChanges(Kernel kernel, String who) {
+    private static final String BREAK = "break";
+
     /** Failures and parked turns that are alike share an entry. */
     private record Kind(String vat, String type) {}
 
-    /** Returns how many of the parked turns and failures were there to be dealt with. */
-    public int decide(AdminRequest.Decide request) {
-        return kernel.decideOnce(request.decision(), () -> carryOut(request));
+    /** Says how many of the parked turns and failures were there to be dealt with. A repeat gets the first count, even if the log is full by then. */
+    public AdminReply decide(AdminRequest.Decide request) {
+        String action = actionOf(request);
+        boolean hasRoom = AuditLog.hasRoom(kernel, request.kernel(), who, action);
+        int count = kernel.decideOnce(request.decision(), () -> hasRoom ? carryOut(request) : 0);
+        return hasRoom || count > 0
+                ? new AdminReply.Decided(count)
+                : new AdminReply.Refused(AuditRetention.fullness(action));
+    }
+
+    private static String actionOf(AdminRequest.Decide request) {
+        return request.action().name().toLowerCase(Locale.ROOT);
     }
 
     private int carryOut(AdminRequest.Decide request) {
@@ -40,19 +54,25 @@ public record KernelChanges(Kernel kernel, String who) {
                 decided.computeIfAbsent(kind, _ -> new ArrayList<>()).add(Incident.show(id));
             }
         }
-        String action = request.action().name().toLowerCase(Locale.ROOT);
+        String action = actionOf(request);
         String reason = request.reason().isEmpty() ? "" : ": " + request.reason();
         decided.forEach(
                 (kind, ids) -> kernel.audit(who, action, kind.vat, kind.type + " " + String.join(" ", ids) + reason));
         return decided.values().stream().mapToInt(List::size).sum();
     }
 
-    public boolean breakPromise(Breakage order) {
-        boolean isBroken = kernel.breakPromise(order);
+    public AdminReply breakPromise(AdminRequest.Break request) {
+        Breakage order = request.order();
+        boolean hasRoom = AuditLog.hasRoom(kernel, request.kernel(), who, BREAK);
+        boolean isBroken = hasRoom && kernel.breakPromise(order);
         if (isBroken) {
-            kernel.audit(who, "break", Names.show(order.name()), order.reason());
+            kernel.audit(who, BREAK, Names.show(order.name()), order.reason());
         }
-        return isBroken || kernel.hasJustBroken(order);
+        if (isBroken || kernel.hasJustBroken(order)) {
+            return new AdminReply.Done();
+        }
+        return new AdminReply.Refused(
+                hasRoom ? "it has settled or moved on since it was looked at" : AuditRetention.fullness(BREAK));
     }
 
     /** Only renewals are an operator's choice. The other repairs follow from an abandonment, which has its own entry. */

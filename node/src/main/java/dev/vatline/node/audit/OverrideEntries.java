@@ -63,7 +63,7 @@ public final class OverrideEntries {
 
     private void deliver(AuditEntry entry) {
         router.keep(entry, reply -> {
-            if (reply instanceof AdminReply.Done) {
+            if (!(reply instanceof AdminReply.Unavailable)) {
                 undelivered.remove(entry);
                 save(() -> {});
             } else {

@@ -289,6 +289,11 @@ public final class Self implements Topology {
     }
 
     @Override
+    public List<Integer> kernelsApartFrom(int kernel) {
+        return DistantKernels.of(map(), kernel);
+    }
+
+    @Override
     public long quotaBytes(String vat, int kernel) {
         return Quota.find(charter().quotas(), vat).map(Quota::bytes).orElseGet(() -> defaultQuota.applyAsLong(kernel));
     }

@@ -2,6 +2,7 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
@@ -112,6 +113,18 @@ public record AuditLog(List<Line> entries, List<String> silent) {
                 .withValues(Limits.VALUE_BYTES);
     }
 
+    /** Whether a kernel's own host has room for more of a holder's entries of one action. */
+    public static boolean hasRoom(Kernel kernel, int id, String who, String action) {
+        byte[] key = TableKeys.ofText(AuditRetention.shareOf(action, who));
+        return kernel
+                .examine(Query.of(TableKeys.range(Names.host(id), AuditEntry.SHARES_TABLE, key, key))
+                        .withValues(Limits.VALUE_BYTES))
+                .facts()
+                .stream()
+                .allMatch(fact ->
+                        valueOf((Fact.Saved) fact, AuditRetention.Share.class).hasRoomFor(1));
+    }
+
     public static AuditRetention.Line lineOf(Fact.Saved row) {
         ByteBuffer key = ByteBuffer.wrap(TableKeys.key(row.key()));
         return new AuditRetention.Line(
@@ -146,8 +159,11 @@ public record AuditLog(List<Line> entries, List<String> silent) {
     }
 
     private static AuditEntry entry(Fact.Saved row) {
+        return valueOf(row, AuditEntry.class);
+    }
+
+    private static <T> T valueOf(Fact.Saved row, Class<T> type) {
         Value value = new Value(row.value().bytes(), row.value().references());
-        return (AuditEntry)
-                ValueReader.read(value, null, in -> Objects.requireNonNull(in.value(Shapes.of(AuditEntry.class))));
+        return type.cast(ValueReader.read(value, null, in -> Objects.requireNonNull(in.value(Shapes.of(type)))));
     }
 }

@@ -78,6 +78,10 @@ public final class TableKeys {
         return new Range(Space.OBJECT_ROWS, join(start, first), join(join(start, last), new byte[1]));
     }
 
+    static byte[] ofText(String text) {
+        return (text + "\0\1").getBytes(UTF_8);
+    }
+
     static byte[] ofNumber(long number) {
         return ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array();
     }
@@ -96,7 +100,7 @@ public final class TableKeys {
 
     private static List<byte[]> readings(String word) {
         List<byte[]> parts = new ArrayList<>();
-        parts.add((word + "\0\1").getBytes(UTF_8));
+        parts.add(ofText(word));
         try {
             if (word.matches("-?[0-9]+")) {
                 parts.add(ofNumber(Long.parseLong(word)));

@@ -1,6 +1,7 @@
 package dev.vatline.node.map;
 
 import dev.vatline.log.Leadership;
+import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
@@ -9,13 +10,13 @@ import java.util.List;
 
 /**
  * Decides which entries of the audit log a {@linkplain Charter#changes charter lists}. An override can go on from any one
- * keeper's log and a newer copy of the charter, so an entry stays listed until every keeper has it.
+ * keeper's log and a newer copy of the charter, so an entry stays listed until every keeper has it, and a kernel has its second copy. So no change outlives its entry.
  */
 final class ListedChanges {
     private static final int MOST = 1_000;
 
     static final String FULL =
-            ("a replica of the map lacks about %,d changes, and the audit log could lose the entries of any more."
+            ("a replica of the map, or the kernel with its copies, lacks about %,d changes, and the audit log could lose the entries of any more."
                             + " Bring its node back, or replace it: `vatline status` names it")
                     .formatted(MOST);
 
@@ -24,9 +25,11 @@ final class ListedChanges {
 
     private final Leadership leadership;
     private final int self;
+    private final KeeperCopies copies;
     private long committedVersion;
 
-    ListedChanges(Leadership leadership, int self) {
+    ListedChanges(Leadership leadership, int self, KeeperCopies copies) {
+        this.copies = copies;
         this.leadership = leadership;
         this.self = self;
     }
@@ -63,11 +66,17 @@ final class ListedChanges {
         return next.withChange(KeeperEntries.entryOf(timeMillis, who, amendment), Math.max(LATEST, toKeep(latest) + 1));
     }
 
-    /** How many of the latest entries a keeper may lack. Each has a version of its own. */
+    /** How many of the latest entries a keeper may lack, or have no copy. Each has a version of its own. */
     private int toKeep(Charter latest) {
         List<Integer> others =
                 latest.keepers().holders().stream().filter(node -> node != self).toList();
         int listed = latest.changes().size();
-        return leadership.isCopiedTo(others) ? Math.clamp(latest.version() - committedVersion, 0, listed) : listed;
+        long sinceMillis = copies.uncopiedSinceMillis().orElse(Long.MAX_VALUE);
+        long uncopied = latest.changes().stream()
+                .dropWhile(entry -> entry.timeMillis() < sinceMillis)
+                .count();
+        return leadership.isCopiedTo(others)
+                ? Math.clamp(latest.version() - committedVersion, (int) uncopied, listed)
+                : listed;
     }
 }

@@ -7,6 +7,7 @@ import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.audit.AuditedRequests;
 import dev.vatline.node.audit.KeeperCopies;
 import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.balance.Decision;
@@ -28,6 +29,7 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -104,7 +106,7 @@ public final class MapLeader {
         records = new KernelRecords(leadership);
         lost = new LostVersions(leadership.rows());
         auditLog = new KeeperEntries(leadership.rows());
-        changes = new ListedChanges(leadership, self.id());
+        changes = new ListedChanges(leadership, self.id(), new KeeperCopies(leadership, self));
         byte[] saved = leadership.rows().get(Charter.rowKey());
         Charter committed = saved == null ? self.charter() : Migrations.readCharter(saved);
         latest = committed;
@@ -350,6 +352,9 @@ public final class MapLeader {
                                 .formatted(latest.mainRegion())));
                 return;
             }
+            if (isNew) {
+                requireRoomInLog(who, amendment);
+            }
             if (isNew && changes.holdsBack(latest, amendment)) {
                 then.accept(new AdminReply.Unavailable(ListedChanges.FULL));
                 return;
@@ -368,6 +373,21 @@ public final class MapLeader {
             commit(listed, committed -> then.accept(confirmation(committed, amendment)));
         } catch (Amender.Objection objection) {
             then.accept(new AdminReply.Refused(String.valueOf(objection.getMessage())));
+        }
+    }
+
+    /** A revocation needs none, and nor does a new administrator, who is the way out. A node's own changes are few. */
+    private void requireRoomInLog(String who, Amendment amendment) throws Amender.Objection {
+        AuditEntry entry = KeeperEntries.entryOf(0, who, amendment);
+        boolean isExempt = switch (amendment) {
+            case Amendment.Revoke _, Amendment.Emptied _ -> true;
+            case Amendment.Issue(Token token) ->
+                token.grant().administer()
+                        && latest.holders().rightsOf(token.grant().holder()) == null;
+            default -> false;
+        };
+        if (!isExempt && !auditLog.hasRoomFor(entry)) {
+            throw new Amender.Objection(AuditRetention.fullness(entry.action()));
         }
     }
 
@@ -420,10 +440,14 @@ public final class MapLeader {
         return Objects.requireNonNull(latest.map().named(member)).id();
     }
 
-    /** Adds to the audit log, and runs {@code then} once that has committed. */
-    public void keep(AuditEntry entry, Runnable then) {
+    /** Adds to the audit log, and answers once that has committed. Only a collection that has yet to be made can be refused. */
+    public void keep(AuditEntry entry, Consumer<AdminReply> then) {
+        if (AuditedRequests.isAskedFirst(entry) && !auditLog.hasRoomFor(entry)) {
+            then.accept(new AdminReply.Refused(AuditRetention.fullness(entry.action())));
+            return;
+        }
         auditLog.add(entry);
-        leadership.commit(then);
+        leadership.commit(() -> then.accept(new AdminReply.Done()));
     }
 
     /** Gives a page of the audit log, once a majority has shown that this leader has all of it. */

@@ -22,12 +22,12 @@ class KeeperEntriesTest {
     private static final String LARGE = "x".repeat((int) (SHARE_BYTES / 16));
 
     private final OfflineRows rows = new OfflineRows(null);
-    private final KeeperEntries log = new KeeperEntries(rows);
+    private final KeeperEntries log = new KeeperEntries(rows, (byte) 20, (byte) 21);
     private long nowMillis;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
-    void aFloodPushesOutOnlyItsOwnKindAndOneNoteCountsThose(long seed) {
+    void aFloodOfCopiesPushesOutOnlyItsOwnKindAndOneNoteCountsThose(long seed) {
         var random = new SplittableRandom(seed);
         List<AuditEntry> others = new ArrayList<>();
         for (int number = 0; number < 60; number++) {
@@ -45,6 +45,18 @@ class KeeperEntriesTest {
         assertThat(left.stream().filter(entry -> entry.action().equals(DROPPED)))
                 .extracting(note -> note.who() + " " + note.subject() + ": " + note.detail())
                 .containsExactly("ann token create: 45 up to this time, to keep the latest 16 MiB");
+    }
+
+    @Test
+    void anOriginalPushesNothingOutOfItsFullShare() {
+        var own = new KeeperEntries(rows);
+        List<AuditEntry> entries = IntStream.range(0, 17)
+                .mapToObj(number -> new AuditEntry(number + 1, "ann", "token revoke", "", LARGE, AuditEntry.DONE))
+                .toList();
+        entries.forEach(own::add);
+
+        assertThat(own.hasRoomFor(entries.getFirst())).isFalse();
+        assertThat(own.read(new AdminRequest.ReadEntries(0, 0)).entries()).startsWith(entries.getFirst());
     }
 
     @Test

@@ -1,12 +1,19 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Promise;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 
-/** A kernel's copies of the keepers' entries of the audit log, which outlive the keepers' disks. */
+/** A kernel's copies of other groups' entries of the audit log, which outlive those groups' disks. */
 record AuditCopies(HostAuditLog log) implements Calls.OfAuditCopies {
     @Override
     public void auditCopy(long timeMillis, String who, String action, String subject, String detail, String outcome) {
-        var entry = new AuditEntry(timeMillis, who, action, subject, detail, outcome);
-        var _ = log.add(entry, entry.number());
+        var _ = keepAuditCopy(new AuditEntry(timeMillis, who, action, subject, detail, outcome));
+    }
+
+    @Override
+    public Promise<Void> keepAuditCopy(AuditEntry entry) {
+        new AuditRetention(log).addCopy(new AuditRetention.Key(entry.timeMillis(), entry.number()), entry);
+        return Promise.done();
     }
 }

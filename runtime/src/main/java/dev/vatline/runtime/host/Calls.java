@@ -8,6 +8,7 @@ import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.FrontDesk.Keyed;
@@ -32,8 +33,11 @@ interface Calls {
     }
 
     interface OfAuditCopies {
-        /** From its own kernel, which has been given an entry of the keepers. It is safe to repeat. */
+        /** From its own kernel, which has been given an entry of another group. It is safe to repeat. */
         void auditCopy(long timeMillis, String who, String action, String subject, String detail, String outcome);
+
+        /** From another host, for a change that waits for its entry's second copy. It needs cluster version 6. */
+        Promise<Void> keepAuditCopy(AuditEntry entry);
     }
 
     /** At the name's shard. */

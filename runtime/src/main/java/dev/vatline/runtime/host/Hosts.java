@@ -33,6 +33,10 @@ record Hosts(
         return CurrentTurn.get().await(self, promises, promises.size(), null);
     }
 
+    HostSteps afterAny(List<? extends Remote> promises) {
+        return CurrentTurn.get().await(self, promises, 1, null);
+    }
+
     HostSteps after(Duration delay) {
         return CurrentTurn.get().await(self, List.of(), 1, now().plus(delay));
     }

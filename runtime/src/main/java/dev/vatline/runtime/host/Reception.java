@@ -14,7 +14,6 @@ import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.AuditEntry;
-import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
@@ -50,10 +49,6 @@ record Reception(
         implements FrontDesk, Calls.OfReception, Steps.OfReception {
     private static final int MOST_VATS_LISTED = 1000;
     private static final int LONGEST_LANE_CHARS = 200;
-
-    private interface AuditStep<T> {
-        Promise<T> save(HostSteps steps, AuditRetention.Key entry, Promise<T> result);
-    }
 
     @Override
     public Remote lookup(String name, String caller) {
@@ -413,7 +408,8 @@ record Reception(
     }
 
     /** What vats and the balancer ask for is not an operator's doing, and is left out. */
-    private <T> Promise<T> audited(String action, String subject, String detail, Promise<T> result, AuditStep<T> step) {
+    private <T> Promise<T> audited(
+            String action, String subject, String detail, Promise<T> result, AuditOutcomes.Step<T> step) {
         if (hosts.grant() == null) {
             return result;
         }

@@ -34,6 +34,8 @@ interface Steps {
         Promise<Void> auditEnd(AuditRetention.Key entry, Promise<Void> result);
 
         Promise<Directory.Entry> auditMove(AuditRetention.Key entry, Promise<Directory.Entry> result);
+
+        Promise<Void> auditCopied(AuditRetention.Key entry, List<Promise<Void>> copies);
     }
 
     interface OfShard {

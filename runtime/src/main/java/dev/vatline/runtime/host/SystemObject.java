@@ -109,7 +109,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
                 new Relocation(shard, hosts),
                 new Releases(registry, loading, adopting, hosts),
                 new Relisting(vats, services, installed, registry, lost, hosts),
-                audit,
+                new AuditOutcomes(audit, hosts),
                 references,
                 unused,
                 lost,

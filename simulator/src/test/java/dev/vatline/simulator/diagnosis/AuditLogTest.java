@@ -78,8 +78,9 @@ class AuditLogTest {
 
         assertThat(AuditLog.read(probe(), Instant.EPOCH).entries())
                 .extracting(line -> line.action() + " " + line.subject())
-                .startsWith("abandon ", "dropped deploy", "deploy p2")
-                .hasSize(9);
+                .startsWith("abandon ", "deploy p0", "deploy p1")
+                .endsWith("deploy p6")
+                .hasSize(8);
     }
 
     @Test

@@ -3,21 +3,26 @@ package dev.vatline.simulator.diagnosis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.OverrideConsent;
+import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Topology;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk.Intent;
@@ -28,9 +33,11 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which the audit log could lose an entry. */
 class LostAuditEntriesTest {
@@ -123,12 +130,84 @@ class LostAuditEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void oneThatHasYetToBeCopiedOutlivesItsKernel() {
+    void theEntryOfAChangeOutlivesAKernelThatIsLostRightAfterTheConfirmation() {
         forgetKeys(world.client("south"));
         abandonTheSouth();
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::detail).contains("forget keys");
+    }
+
+    @Test
+    void theEntryOfADismissalOutlivesAKernelThatIsLostRightAfterTheConfirmation() {
+        ask(dismissal(6), AdminReply.Decided.class);
+        abandonTheSouth();
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::action).containsOnlyOnce("dismiss");
+    }
+
+    @Test
+    void aRegionThatIsCutOffConfirmsNoChangeUntilItIsBack() {
+        Client client = world.clientProcess("script", "south", options -> options.onKernel(6))
+                .client();
+        String vat = nameInShard(6);
+        client.await(client.create(vat, Desk.class, Blueprint.of(Clerk.class).onKernel(6)));
+        AdminRequest dismissal = dismissal(6);
+        Cut cut = world.network().partition(nodesOf("south"), nodesOf("east", "west"));
+
+        var ended = client.future(client.end(vat));
+        assertThat(world.await(world.operator("south").ask(dismissal))).isInstanceOf(AdminReply.Unavailable.class);
+        assertThat(ended).isNotDone();
+
+        cut.mend();
+        world.await(ended);
+        assertThat(ask(dismissal, AdminReply.Decided.class)).isEqualTo(new AdminReply.Decided(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "west"})
+    void aChangeIsConfirmedWhileOneOtherRegionIsDown(String down) {
+        Client client = world.clientProcess("script", "south", options -> options.onKernel(6))
+                .client();
+        String vat = nameInShard(6);
+        client.await(client.create(vat, Desk.class, Blueprint.of(Clerk.class).onKernel(6)));
+        AdminRequest dismissal = dismissal(6);
+        world.nodesIn(down).forEach(SimulatedNode::losePower);
+
+        client.await(client.end(vat));
+        assertThat(world.await(world.operator("south").ask(dismissal))).isEqualTo(new AdminReply.Decided(1));
+    }
+
+    @Test
+    void aChangeThatWaitsForACopyInALostRegionIsConfirmedOnceThatIsAbandoned() {
+        world = World.plan().regions("east", "south").start();
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
+        String vat = nameInShard(0);
+        client.await(client.create(vat, Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        var ended = client.future(client.end(vat));
+
+        abandonTheSouth();
+
+        world.await(ended);
+    }
+
+    @Test
+    void theMapsEntriesOutliveItsDisksThoughTheyAreLostRightAfterABurst() {
+        IntStream.range(0, 40).forEach(number -> issue("teller-" + number));
+        world.run(Duration.ofMillis(300));
+        world.node("east-0")
+                .charter()
+                .keepers()
+                .replicas()
+                .forEach(node -> world.nodes().get(node).destroy());
+        world.heal();
+        world.run(A_WHILE);
+        ask(new AdminRequest.OverrideGate(Charter.KEEPERS, OverrideConsent.TO_LOSS));
+        world.run(A_WHILE);
+
+        assertThat(entriesOf(world).stream().filter(line -> line.action().equals("token create")))
+                .hasSize(40);
     }
 
     @Test
@@ -176,19 +255,88 @@ class LostAuditEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "scripts do these by the thousand, so none is refused",
-            withExceptions = AssertionError.class)
-    void norARoutineDeed() {
+    void aHolderWhoseDecisionsFillTheirShareIsRefusedTheNext() {
+        AdminRequest dismissal = dismissal(0);
         Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
                 .client();
         String reason = "x".repeat((int) (AuditRetention.SHARE_BYTES / 8));
         for (int number = 0; number < 9; number++) {
-            world.kernel(0).audit("admin", "fail", "vat" + number, reason);
+            world.kernel(0).audit("admin", "dismiss", "vat" + number, reason);
             client.await(client.frontDesk().nowMillis());
         }
 
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("vat0");
+        assertThat(ask(dismissal, AdminReply.Refused.class).reason()).contains("`dismiss`", "another holder");
+        assertThat(world.kernel(0).failures()).hasSize(1);
+    }
+
+    @Test
+    void aHolderWhoseEndsFillTheirShareIsRefusedTheNext() {
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
+        client.await(
+                client.create("tally", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        for (int number = 0; number < 8; number++) {
+            world.kernel(0).audit("admin", "end", "vat" + number, "x".repeat((int) (AuditRetention.SHARE_BYTES / 8)));
+            client.await(client.frontDesk().nowMillis());
+        }
+
+        long vats = world.kernel(0).census().vats();
+        assertThatThrownBy(() -> client.await(client.end("tally"))).hasMessageContainingAll("`end`", "another holder");
+        assertThat(world.kernel(0).census().vats()).isEqualTo(vats);
+    }
+
+    @Test
+    void aHolderWhoseTokensFillTheirShareCanStillRevokeAndMakeAnotherAdministrator() {
+        world = World.plan().regions("east").start();
+        List<String> names = List.of("x".repeat(4000));
+        AdminReply reply;
+        int made = 0;
+        do {
+            var grant = new Grant("teller", false, names);
+            var teller = new Token("teller", Tokens.digest("teller " + made++), grant);
+            reply = world.await(world.operator("east").ask(new AdminRequest.Amend(new Amendment.Issue(teller))));
+            ask(new AdminRequest.Amend(new Amendment.Revoke("teller")));
+        } while (reply instanceof AdminReply.Done);
+
+        assertThat(reply.reason()).contains("`token create`", "another holder");
+        issue("ann");
+        assertThat(entriesOf(world).stream().filter(line -> line.action().equals("token create")))
+                .hasSize(made);
+    }
+
+    /** Makes a failure that nobody observes in a kernel, and gives the request that dismisses it. */
+    private AdminRequest dismissal(int kernel) {
+        Client client = world.client("east");
+        Desk desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(kernel)));
+        desk.open(desk);
+        world.settle();
+        return Decide.of(
+                kernel,
+                Decide.Action.DISMISS,
+                world.kernel(kernel).failures().getFirst().id());
+    }
+
+    private String nameInShard(int shard) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "vat-" + number)
+                .filter(name -> Math.floorMod(Topology.hash(name), world.map().directoryKernels()) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<Host> nodesOf(String... regions) {
+        return Stream.of(regions)
+                .flatMap(region -> world.nodesIn(region).stream())
+                .map(SimulatedNode::host)
+                .toList();
+    }
+
+    private <T extends AdminReply> T ask(AdminRequest request, Class<T> wanted) {
+        AdminReply reply = world.await(world.operator("east").ask(request));
+        assertThat(reply).isInstanceOf(wanted);
+        return wanted.cast(reply);
     }
 
     private static void deployShop(Client client) {

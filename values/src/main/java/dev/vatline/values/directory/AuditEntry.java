@@ -20,6 +20,9 @@ public record AuditEntry(long timeMillis, String who, String action, String subj
     /** The table in which a host keeps copies of the keepers' entries. */
     public static final String COPIES_TABLE = "auditCopies";
 
+    /** The name of a host's table of {@linkplain AuditRetention.Share shares}. */
+    public static final String SHARES_TABLE = "auditShares";
+
     /** Tells it from others of the same time, whatever its outcome. It has 32 bits. */
     public long number() {
         return Integer.toUnsignedLong(List.of(who, action, subject, detail).hashCode());

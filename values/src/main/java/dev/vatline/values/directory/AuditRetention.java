@@ -2,12 +2,11 @@ package dev.vatline.values.directory;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds to one part of the audit log, and bounds it by age and by size. Each holder has a share for each action, so a flood pushes
- * out only its own kind of entry. One note then stands where those were, and counts them. New entries do all the trimming, a few
+ * Adds to one part of the audit log, and bounds it by age and by size. Each holder has a share for each action, and an action that has no room in
+ * its share is refused. Only copies are pushed out, oldest first, and one note then counts those. New entries do all the trimming, a few
  * rows each, so it needs no timer and a wrong clock cannot empty the log.
  */
 public record AuditRetention(Store store) {
@@ -45,6 +44,10 @@ public record AuditRetention(Store store) {
      * @param note where their note is, if any have
      */
     public record Share(Key start, long bytes, long dropped, Key note) {
+        public boolean hasRoomFor(long moreBytes) {
+            return bytes + moreBytes <= SHARE_BYTES;
+        }
+
         private Share plus(long moreBytes) {
             return new Share(start, bytes + moreBytes, dropped, note);
         }
@@ -65,28 +68,43 @@ public record AuditRetention(Store store) {
         void setShare(String name, @Nullable Share share);
     }
 
-    /** The time of the latest entry that has been pushed out of this one's share, if any has. */
-    public OptionalLong droppedUntilMillis(AuditEntry entry) {
+    public boolean hasRoomFor(AuditEntry entry) {
         Share share = store.share(shareOf(entry));
-        return share == null || share.dropped == 0 ? OptionalLong.empty() : OptionalLong.of(share.note.timeMillis);
+        return share == null ? sizeOf(entry) <= SHARE_BYTES : share.hasRoomFor(sizeOf(entry));
     }
 
-    /** Adding under a key again only replaces its entry. */
+    /** Why an action that has no room is refused. */
+    public static String fullness(String action) {
+        return "this holder's entries of `%s` have filled their %d MiB of the audit log: use a token of another holder"
+                .formatted(action, SHARE_BYTES >> 20);
+    }
+
+    /** It pushes nothing out, even if there is no room. Adding under a key again only replaces its entry. */
     public void add(Key key, AuditEntry entry) {
+        add(key, entry, false);
+    }
+
+    /** As {@link #add}, for an entry whose original is elsewhere. The copies of all groups count in the same shares. */
+    public void addCopy(Key key, AuditEntry entry) {
+        add(key, entry, true);
+    }
+
+    private void add(Key key, AuditEntry entry, boolean isCopy) {
         Line there = store.firstFrom(key);
         store.setEntry(key, entry);
         if (there == null || !there.key.equals(key)) {
-            count(key, entry);
+            count(key, entry, isCopy);
             expireBefore(key.timeMillis - KEPT_MILLIS);
         }
     }
 
-    private void count(Key key, AuditEntry entry) {
+    private void count(Key key, AuditEntry entry, boolean isCopy) {
         String name = shareOf(entry);
         Share saved = store.share(name);
         Share share = saved == null ? new Share(new Key(key.timeMillis, 0), 0, 0, FIRST) : saved;
         if (!key.isBefore(share.start)) {
-            store.setShare(name, trim(name, share.plus(sizeOf(entry))));
+            Share larger = share.plus(sizeOf(entry));
+            store.setShare(name, isCopy ? trim(name, larger) : larger);
         }
     }
 
@@ -135,7 +153,11 @@ public record AuditRetention(Store store) {
     }
 
     private static String shareOf(AuditEntry entry) {
-        return entry.action() + ":" + entry.who();
+        return shareOf(entry.action(), entry.who());
+    }
+
+    public static String shareOf(String action, String who) {
+        return action + ":" + who;
     }
 
     public static long sizeOf(AuditEntry entry) {
