@@ -38,8 +38,24 @@ Choosing a target for each kernel would need a mark for each pair, and a new cho
 
 A backup's manifest has the keepers' entries, and their copies of abandoned kernels'. A manifest of version 4 has none, since the last release must restore it to the same rows.
 
-**What cannot be kept.** A region is cut off, an operator there dismisses a failure, and the region is destroyed. In a second history nobody dismisses anything. The survivors get the same packets in both.
-Only refusing operators in a region that is cut off would prevent that. The entry of the `abandon` shows where the log may have such a gap.
+## Confirming after the copy
+
+Those copies came five seconds late, or after a partition. So a region could confirm a change, and then be destroyed with its only entry. A confirmation now waits for a copy.
+
+| Option | Why not, or why |
+|---|---|
+| Wait for the copy at the keepers | Every `end` would need the map. The keepers' majority can be on the kernel's own disks, or in its own region. The host would need a table of waiters, and a signal from its node that outlives a change of leader. |
+| The client waits | A caller that uses the front desk itself would not. |
+| **The host sends the entry to two distant kernels, and awaits either** | Chosen. It is an ordinary call and step, so restarts, retirement and `abandon` need no new rule. |
+
+These were compared on paper. A kernel is distant if it has no majority in the first one's regions, or failing that on its nodes. Two are asked, so that one lost region of three delays nothing.
+A change that failed waits for no copy. Decisions and breaks are answered by a node and not by a host, so that node copies the kernel's last minute of entries to the same two kernels.
+
+The map's changes wait for nothing, since a revocation must not. A change outlives the keepers' disks only in the nodes' copies of the charter. Those now list each entry until a kernel has it, where they listed the latest 32.
+
+**The price** is a round trip between regions for each such change. With two regions, neither confirms one while the other is away, though the change is made. A change that was never confirmed can still lose its entry with its region.
+
+**A wrong guess.** A collection of cycles was at first to need the keepers' word that its entry has room. `CycleCollectionTest` showed that a search must work without the map, so it is refused only if the keepers answer.
 
 ## Trimming
 
@@ -54,9 +70,19 @@ At first that was the only bound, since a limit on size lets a holder erase a de
 | Stop listing, and only count | A flood before a deed hides it as well as one after, and recent entries are the ones that are wanted. |
 | **A share of 16 MiB for each holder and action** | Chosen. A flood of dismissals pushes out only that holder's older dismissals, and a note says how many and until when. |
 
-These too were compared on paper. A holder can still hide which vat they ended by ending 100,000 more, but not that they did so. The bound grows with the number of holders, whom only an administrator can add.
-Changes of programs and services are [refused instead](bugs/flood-hid-a-deployment.md), while the entry is recent.
+These too were compared on paper. A holder could still hide which vat they ended by ending 100,000 more. The bound grows with the number of holders, whom only an administrator can add.
+Since 0.6.0 the shares remain, but an action that has no room is refused, and only copies are pushed out. A refusal stops one holder's one action, and a new administrator can always be made.
+Revocations need no bound of their own, since each follows a creation.
 Entries of earlier releases are in no share, so they need no migration and go only by age.
 
 A share has no index. It remembers how far it has looked for its oldest entry, and each new entry looks at up to 256 more. So it can pass its size by one entry for each 256 of other kinds, until the search has caught up.
 `AuditRetention` has the rule for both hosts and keepers. `KeeperEntriesTest` and `AuditLogTest` check it.
+
+## Changed tests
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `LostAuditEntriesTest.oneThatHasYetToBeCopied*`, `norARoutineDeed` | They pass, under new names. The second also requires that the next decision is refused and not made. |
+| `AuditLogTest.aHoldersEntriesOfOneActionAreBoundedInSize` | The bound holds as before, by refusing the newest and not by dropping the oldest. |
+| `KeeperEntriesTest` | Its flood is now of copies, with the same assertions. |
+| `ProgramsAcrossMovesTest.anAutomaticMoveDoesNotMakeEndWait*` | It has two regions, of which one is away, so the end is not confirmed meanwhile. It requires that the end was done in the same time, by its entry, and is confirmed afterwards. |

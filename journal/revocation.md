@@ -38,11 +38,20 @@ That still let a node that was cut off take a revoked token for as long as the c
 - **Revoking an administrator first gathers every node's denials**, and they commit with it. A denial that exists while its sender is in the newest charter is older than that revocation, so no clock is needed.
   Dating denials was considered, but a cut-off node with a slow clock would let a revoked administrator end others' tokens. If two administrators deny each other, both go, unless one is the last.
 
+## Regions under `spread`
+
+| Option | Verdict |
+|---|---|
+| A lease of two minutes from the map, and otherwise only the machine's own key | About 120 lines. It would refuse every client while the map is down, though all kernels serve. |
+| **A node that hears no other region for a minute refuses clients** | Chosen. It is the lone node's rule, needs no map, and costs nothing, since such a region can commit nothing. |
+
+An answer from the map's leader counts wherever that is, since it has a majority. A restart begins the minute again.
+
 ## What no node can know
 
 | Who | One history | Another, with the same packets there |
 |---|---|---|
-| A region that neither the other nodes nor the operator can reach | The token was revoked elsewhere. | Nothing was revoked, and the region must go on serving that token. |
+| Under `region`, a region that neither the other nodes nor the operator can reach | The token was revoked elsewhere. | Nothing was revoked, and the region must go on serving that token. |
 | A lone node that the revoking operator cannot reach | The others revoked the token. | The others were destroyed, and its holder needs `status` and `override` to save the data. |
 | A node with a denial, which was away when its sender was revoked | The sender made it while still an administrator. | It had been revoked a moment earlier, and is ending other people's tokens. |
 
@@ -69,5 +78,16 @@ In a fresh JVM with no cache, on a busy machine, the first check of a proof took
 
 
 **What is left has no fix in the client.** A client starts with an authority and the address of a node whose certificate is good. In one history that node was removed. In another it is a member, in a region that is cut off, and must be believed.
-A removed node can send the same bytes. Only a new file on the client can tell them apart, and replacing the authority gives it that with no stop, so no list of revoked certificates was added.
+A removed node can send the same bytes. Only a new file on the client can tell them apart, and replacing the authority gives it that with no stop, so no list of revoked certificates was added. `--expires` lets short certificates bound the time.
 An old token can be checked only against its SHA-256, which the removed node has too. So whatever proves it to a member, short of the secret, that node could make as well.
+So from cluster version 6 it opens nothing but its own replacement, which ends it in the same change. Whoever has learned it can do that first, but then the holder is refused and the audit log says why.
+Having clients refuse to send such a token was rejected: an operator whose only administrator is old would be locked out. Nodes know one by its prefix, since the map has only digests, and so the raise cannot list them.
+
+## Changed tests
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `RevocationTest.aRegionThatNobodyCanTellStopsTakingIt` | It passes under `spread`, in `SpreadRevocationTest`. Under `region` it became a test that the region is named, makes no token, and refuses once it is back. |
+| `RemovedNodeTest.aClientThatStartsLaterDoesNotTakeItForAMember` | No client can tell. It now shows that the removed node leads to no vat, and `AuthorityTest` that an expired certificate is refused. |
+| `RemovedNodeTest.itIsNotShownTheSecretOfAnEarlierReleasesToken` | Deleted. `OldTokensTest` shows that such a secret opens nothing but one replacement. |
+| `tokens.test.js` | Its unknown token has today's prefix. |

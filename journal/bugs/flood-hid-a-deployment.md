@@ -8,6 +8,6 @@ Found by: a review of the project's known faults.
 
 **Fix.** With shares, a refusal stops only one holder's one action. So the turn that starts a change of a program or a service fails if its entry pushes out one of the last 30 days. No row changes its form, and a leader of 0.4.0 still drops.
 
-Ends, moves and decisions on failures are not refused, since ordinary scripts can fill their shares. Nor are the map's changes, since a new holder is the way out of a refusal.
+That left ends, moves, decisions and the map's changes. Since 0.6.0 [they are refused too](../audit-log.md#trimming), whatever the age of the entries.
 
-**Tests.** `LostAuditEntriesTest.aHolderCannotPush*` and `aChangeThatTheLog*`. `norARoutineDeed` is expected to fail.
+**Tests.** `LostAuditEntriesTest.aHolder*` and `aChangeThatTheLog*`.

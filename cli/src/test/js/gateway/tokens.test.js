@@ -14,8 +14,8 @@ async function vatline(...words) {
 
 test("a wrong token opens nothing", async (t) => {
   const [overSocket, inBatch] = await Promise.all([
-    failure(session(t, openSocket("vat_wrong")).lookup("play-0")),
-    failure(batch("vat_wrong").lookup("play-0")),
+    failure(session(t, openSocket("vatk_wrong")).lookup("play-0")),
+    failure(batch("vatk_wrong").lookup("play-0")),
   ]);
   assert.match(overSocket.message, /WebSocket connection failed/);
   assert.match(inBatch.message, /401/);

@@ -57,6 +57,7 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.FromNode;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import java.security.SecureRandom;
@@ -97,6 +98,8 @@ public final class Node implements Acceptor {
 
     /** Set by the {@link CycleCollector}. */
     volatile Optional<String> skippedSearch = Optional.empty();
+
+    private volatile boolean isStopping;
 
     private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
@@ -239,7 +242,11 @@ public final class Node implements Acceptor {
 
     /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
     public @Nullable Token token(String secret) {
-        return self.token(Tokens.digest(secret));
+        return isRetired(secret) ? null : self.token(Tokens.digest(secret));
+    }
+
+    private boolean isRetired(String secret) {
+        return Tokens.isOld(secret) && !self.takesOldTokens();
     }
 
     /** Says whether its configuration has {@code development = true}. It comes before the node listens. */
@@ -261,6 +268,10 @@ public final class Node implements Acceptor {
 
     /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */
     public void checkToken(String secret, TokenCheck.Asker asker) {
+        if (isRetired(secret)) {
+            firstLoop.execute(() -> asker.refused(FromNode.Cause.TOKEN, Tokens.OLD_REFUSED));
+            return;
+        }
         String digest = Tokens.digest(secret);
         firstLoop.execute(() -> tokens.find(digest, asker));
     }
@@ -268,6 +279,16 @@ public final class Node implements Acceptor {
     /** See {@link Self#isAlone}. Any thread may ask. */
     public boolean isAlone() {
         return self.isAlone();
+    }
+
+    /** Whether it would take a new client's calls, by a report that it has just made. Any thread may ask. */
+    public boolean isReady(NodeReport report) {
+        boolean takesClients = !isStopping
+                && !self.isAlone()
+                && !self.charter().tokens().isEmpty()
+                && self.knowsTokens()
+                && !clients.isFull();
+        return takesClients && Readiness.of(self.map(), report, map.isCutOff());
     }
 
     boolean isMapSilent() {
@@ -334,6 +355,7 @@ public final class Node implements Acceptor {
 
     /** Hands over what this node leads, and seeks no lead again. It goes on following, and serves what nobody can take. */
     public void handOver(Runnable then) {
+        isStopping = true;
         shards.<Boolean>ask((shard, done) -> shard.replicas.handOver(() -> done.accept(true)), _ -> then.run());
     }
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -225,6 +226,14 @@ public final class SimulatedNode {
     /** The newest charter that it has. It must be up. */
     public Charter charter() {
         return Objects.requireNonNull(node, "the node is down").charter();
+    }
+
+    /** What its {@code /readyz} says. It must be up. */
+    public CompletableFuture<Boolean> isReady() {
+        Node running = Objects.requireNonNull(node, "the node is down");
+        var answer = new CompletableFuture<Boolean>();
+        running.report(report -> answer.complete(running.isReady(report)));
+        return answer;
     }
 
     /** The number by which the other nodes know its process. It must be up. */

@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline token}. A secret is made here and written to a private file. The cluster gets only its digest. */
-@Command(name = "token", description = "Create, list, widen and revoke the tokens that clients connect with.")
+@Command(name = "token", description = "Create, list, widen, replace and revoke the tokens that clients connect with.")
 public final class TokenCommand {
     private static final String FILE = "A new file for the secret, which only you can read.";
 
@@ -133,6 +134,24 @@ public final class TokenCommand {
         var _ = operator.client();
         issue(new Token(name, writeSecret(file), grant, expiryMillis), file, operator::amend, () -> readMap(operator));
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
+    }
+
+    @Command(
+            name = "replace",
+            description =
+                    "Give this command's own token, which is from before 0.4.0, a new secret. It keeps its name, rights and"
+                            + " sessions, and the old secret stops working.")
+    void replace(@Parameters(paramLabel = "FILE", description = FILE) Path file, @Mixin Operator operator)
+            throws IOException {
+        AdminClient client = operator.client();
+        writeSecret(file);
+        AdminReply reply =
+                client.replaceToken(ClusterOptions.readToken(file).strip()).join();
+        if (!(reply instanceof AdminReply.Done)) {
+            throw new IllegalStateException(
+                    reply.reason() + ". Delete " + file + " once you have seen that its token does not work");
+        }
+        System.out.println("Replaced the token. Its secret is in " + file + ", and nowhere else.");
     }
 
     @Command(

@@ -8,15 +8,10 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.WebPort;
 import dev.vatline.node.admin.NodeReport;
-import dev.vatline.node.admin.ReplicaReport;
-import dev.vatline.node.charter.Charter;
 import dev.vatline.node.telemetry.Exporter;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -37,24 +32,11 @@ public final class Monitoring {
     public static void addRoutes(WebRoutes routes, WebPort.Site site) {
         var monitoring = new Monitoring(site);
         routes.get("/healthz", Access.ANYONE, request -> monitoring.answer(request, _ -> HttpReply.text(200, "ok\n")));
-        routes.get("/readyz", Access.ANYONE, request -> monitoring.answer(request, monitoring::readiness));
+        routes.get("/readyz", Access.BALANCER, request -> monitoring.answer(request, monitoring::readiness));
         routes.get(
                 "/metrics",
-                Access.ANY_TOKEN,
+                Access.MONITOR,
                 request -> monitoring.answer(request, now -> monitoring.metrics(request, now)));
-    }
-
-    /** Whether every replica that the map gives this node is taking part, under a leader. */
-    static boolean isReady(Charter charter, NodeReport report) {
-        List<Integer> working = report.replicas().stream()
-                .filter(replica -> replica.unreadiness().isEmpty())
-                .map(ReplicaReport::group)
-                .toList();
-        return report.node() != ClusterMap.NOBODY
-                && charter.map().node(report.node()).standing() == Standing.ACTIVE
-                && charter.map().kernels().stream()
-                        .filter(seat -> seat.replicas().contains(report.node()))
-                        .allMatch(seat -> working.contains(seat.kernel()));
     }
 
     private CompletionStage<HttpReply> answer(Request request, Function<NodeReport, HttpReply> reply) {
@@ -66,7 +48,7 @@ public final class Monitoring {
 
     /** Anyone may ask, so it gives no details. */
     private HttpReply readiness(NodeReport now) {
-        return isReady(site.node().charter(), now)
+        return site.node().isReady(now)
                 ? HttpReply.text(200, "ready\n")
                 : HttpReply.text(503, "not ready: `vatline status` says why\n");
     }
@@ -86,7 +68,7 @@ public final class Monitoring {
                         "version",
                         now.vitals().version());
         out.gauge("vatline_ready", "Whether /readyz answers 200.")
-                .add(isReady(site.node().charter(), now) ? 1 : 0);
+                .add(site.node().isReady(now) ? 1 : 0);
         out.gauge(
                 "vatline_certificate_expiry_timestamp_seconds",
                 "When a certificate that this node started with expires.");

@@ -156,7 +156,10 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
         isShared = routes.stream().anyMatch(WebRoutes.Route::isShared);
         mayBeCopy = isShared && target.parameters().containsKey(Request.TICKET_PARAMETER);
         WebRoutes.Route route = HttpReplies.choose(routes, head.method());
-        if (route.access() == Access.ANYONE) {
+        if (route.access() == Access.BALANCER && lobby.isFull()) {
+            throw tooManyConnections();
+        }
+        if (route.access() == Access.ANYONE || route.access() == Access.BALANCER) {
             read(route, head, target, null);
             return;
         }
@@ -165,14 +168,18 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
             if (route.access() == Access.OBSERVER && !bearer.token().grant().may(Role.OBSERVE)) {
                 throw new Rejection(403, "NotAllowed", "the token " + bearer + " has no right to observe");
             }
-            if (route.access() == Access.OBSERVER && lobby.node.isAlone()) {
+            if (route.access() != Access.MONITOR && lobby.node.isAlone()) {
                 throw new Rejection(503, "Unavailable", Self.ALONE);
             }
             if (!lobby.admit(socket)) {
-                throw new Rejection(503, "TooManyConnections", "this node has reached web.max_connections");
+                throw tooManyConnections();
             }
             read(route, head, target, bearer);
         });
+    }
+
+    private static Rejection tooManyConnections() {
+        return new Rejection(503, "TooManyConnections", "this node has reached web.max_connections");
     }
 
     private static QueryStringDecoder target(HttpRequest head) {

@@ -70,7 +70,7 @@ final class Lobby {
     /** False if there is no room. */
     boolean admit(Channel socket) {
         if (strangers.all().contains(socket)) {
-            if (admitted.size() == mostAdmitted) {
+            if (isFull()) {
                 return false;
             }
             strangers.remove(socket);
@@ -78,6 +78,10 @@ final class Lobby {
             var _ = socket.closeFuture().addListener(_ -> admitted.remove(socket));
         }
         return true;
+    }
+
+    boolean isFull() {
+        return admitted.size() == mostAdmitted;
     }
 
     boolean isStranger(Channel socket) {

@@ -10,6 +10,9 @@ import java.util.HexFormat;
 
 /** Makes clients' secrets. A cluster keeps only their digests, so neither its disks nor its map can leak one. */
 public final class Tokens {
+    public static final String OLD_REFUSED =
+            "the token is from before 0.4.0, and can only make its own replacement: see `vatline token replace --help`";
+
     private static final int SECRET_BYTES = 32;
 
     private Tokens() {}
@@ -33,6 +36,11 @@ public final class Tokens {
         MessageDigest hash = newSha256();
         hash.update((byte) 0xFF);
         return HexFormat.of().formatHex(hash.digest(publicKey));
+    }
+
+    /** Whether a release before 0.4.0 made it. Its holder must send the secret itself, which any node that it meets then has. */
+    public static boolean isOld(String secret) {
+        return secret.startsWith("vat_");
     }
 
     public static boolean isDigest(String text) {

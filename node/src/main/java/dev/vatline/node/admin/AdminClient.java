@@ -1,5 +1,7 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Dialer;
@@ -54,6 +56,10 @@ public final class AdminClient implements Administration {
                 dialer,
                 Stream.concat(first.stream(), addresses.stream()).distinct().toList(),
                 token);
+    }
+
+    public AdminClient withToken(String other) {
+        return new AdminClient(loop, dialer, addresses, other);
     }
 
     /** It completes on the loop. A reply that lacks a leader is accepted after {@link #ELECTION_PATIENCE} at most. */
@@ -130,6 +136,27 @@ public final class AdminClient implements Administration {
         var result = new CompletableFuture<Optional<FromNode.Outsider>>();
         AdminLine line = dial(address);
         line.askOnce(new AdminRequest.Echo(), _ -> result.complete(line.outsider()));
+        return result;
+    }
+
+    /**
+     * Gives this client's token, which is from before 0.4.0, a new secret. A node ends the old one's connection as soon as that is so, perhaps before
+     * its answer. So it is done once any node accepts the new secret.
+     */
+    public CompletableFuture<AdminReply> replaceToken(String secret) {
+        var replaced = withToken(secret);
+        return ask(new AdminRequest.Amend(new Amendment.Rekey(Tokens.digest(token), Tokens.digest(secret))))
+                .thenCompose(reply -> addresses.stream()
+                        .map(replaced::isWelcomeAt)
+                        .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
+                        .orElseThrow()
+                        .thenApply(isWelcome -> isWelcome ? new AdminReply.Done() : reply));
+    }
+
+    private CompletableFuture<Boolean> isWelcomeAt(Address address) {
+        var result = new CompletableFuture<Boolean>();
+        AdminLine line = dial(address);
+        line.askOnce(new AdminRequest.Echo(), _ -> result.complete(line.wasWelcomed()));
         return result;
     }
 

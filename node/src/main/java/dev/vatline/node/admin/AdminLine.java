@@ -82,6 +82,11 @@ public final class AdminLine {
         return ending == null;
     }
 
+    /** Whether the node has accepted the token. Only for the loop. */
+    boolean wasWelcomed() {
+        return welcomed != null;
+    }
+
     /** What the node said of itself, if it waits to be added. Only for the loop. */
     Optional<FromNode.Outsider> outsider() {
         return Optional.ofNullable(outsider);

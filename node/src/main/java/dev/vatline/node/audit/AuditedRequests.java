@@ -7,6 +7,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.directory.AuditEntry;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Lists an operator's collection of cycles, which nodes also do by themselves. */
@@ -36,20 +37,32 @@ public record AuditedRequests(Loop loop, AdminRouter router, OverrideEntries ent
         var entry = new AuditEntry(
                 loop.wallMillis(), who, COLLECT, Charter.show(order.kernel()), detail, AuditEntry.STARTED);
         router.keep(entry, kept -> {
-            if (kept instanceof AdminReply.Done) {
-                handler.take(
-                        order, who, answer -> entries.add(entry.ending(outcomeOf(answer)), () -> reply.accept(answer)));
-            } else {
+            if (kept instanceof AdminReply.Refused) {
                 reply.accept(kept);
+            } else {
+                carryOut(order, entry, reply);
             }
         });
     }
 
-    private static String outcomeOf(AdminReply answer) {
-        return switch (answer) {
-            case AdminReply.Decided _ -> AuditEntry.DONE;
-            case AdminReply.Unavailable _ -> AuditEntry.STARTED;
-            default -> "failed: " + answer.reason();
-        };
+    /** A search needs no map, so the entry waits in a file if the keepers do not have it. */
+    private void carryOut(AdminRequest.Collect order, AuditEntry entry, Consumer<AdminReply> reply) {
+        var answer = new CompletableFuture<AdminReply>();
+        entries.around(
+                entry,
+                then -> handler.take(order, entry.who(), given -> {
+                    answer.complete(given);
+                    then.accept(given instanceof AdminReply.Decided);
+                }),
+                isDone -> {
+                    AdminReply given = answer.join();
+                    if (isDone) {
+                        reply.accept(given);
+                    } else {
+                        entries.add(
+                                given instanceof AdminReply.Refused ? entry.ending("failed: " + given.reason()) : entry,
+                                () -> reply.accept(given));
+                    }
+                });
     }
 }

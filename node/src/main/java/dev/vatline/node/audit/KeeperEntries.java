@@ -172,6 +172,7 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
             case Amendment.Place it ->
                 List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
             case Amendment.Found _ -> List.of("init", Founding.ADMIN, "the first token");
+            case Amendment.Rekey _ -> List.of("token replace", "", "a token from before 0.4.0");
             case Amendment.Issue(Token token) ->
                 List.of("token create", token.name(), token.grant().describe());
             case Amendment.Widen it ->

@@ -77,6 +77,9 @@ public sealed interface Amendment {
     /** Gives all of a holder's tokens these rights, and every other that it has had. */
     record Widen(Grant more) implements Amendment {}
 
+    /** Gives a token from before 0.4.0 a new secret, and ends its old one. Only that token can ask, from cluster version 6. */
+    record Rekey(String oldDigest, String digest) implements Amendment {}
+
     record Revoke(String name) implements Amendment {}
 
     /** Sets a quota, or removes it if its size is zero. */

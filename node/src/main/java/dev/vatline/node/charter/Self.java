@@ -1,8 +1,10 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -22,7 +24,7 @@ public final class Self implements Topology {
     private static final String NO_SECRET = "certificate";
 
     public static final String ALONE =
-            "this node has heard from no other for a minute, so it cannot tell whether the token has been revoked";
+            "this node has been cut off for a minute, so it cannot tell whether the token has been revoked";
 
     private record Known(
             Charter charter,
@@ -108,6 +110,11 @@ public final class Self implements Topology {
         return token == null || hasExpired(token) || isDenied(digest) ? null : token;
     }
 
+    /** Whether a token that {@linkplain Tokens#isOld is old} can still do more than make its replacement. */
+    public boolean takesOldTokens() {
+        return clusterVersion() < Versions.V6;
+    }
+
     /** Whether its charter has a token, even one that has expired or been denied. */
     public boolean listsToken(String digest) {
         return known.tokensByDigest.containsKey(digest);
@@ -148,7 +155,7 @@ public final class Self implements Topology {
         denials = List.copyOf(all);
     }
 
-    /** Whether it has heard from no node for so long that it may have missed a revocation. */
+    /** Whether it has been cut off for so long that it may have missed a revocation. */
     public boolean isAlone() {
         return isAlone;
     }

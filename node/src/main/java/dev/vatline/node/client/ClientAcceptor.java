@@ -58,13 +58,14 @@ public final class ClientAcceptor implements Acceptor {
     void admit(
             Accepted connection,
             Token token,
+            boolean isTokenOld,
             long mapVersion,
             int version,
             int clientsNewest,
             TokenCheck.Asker handshake) {
         // Nodes' own workers can go to no other node, and take no client's place.
         boolean isOwn = self.isOfNode(token);
-        boolean isSpare = !isOwn && connected.get() >= capacity.clients;
+        boolean isSpare = !isOwn && isFull();
         if (isSpare
                 && (!token.grant().may(Role.OBSERVE) || spareByToken.getOrDefault(token.digest(), 0) >= SPARE_PLACES)) {
             handshake.refused(Cause.UNAVAILABLE, fullness());
@@ -78,9 +79,14 @@ public final class ClientAcceptor implements Acceptor {
         LoopClients first = loops.getFirst();
         connection.moveTo(
                 first.loop,
-                new ClientPort(this, self, first, connection, token, isSpare, version, clientsNewest)
+                new ClientPort(this, self, first, connection, token, isTokenOld, isSpare, version, clientsNewest)
                         .welcome(mapVersion));
         connection.admit();
+    }
+
+    /** Any thread may ask. */
+    public boolean isFull() {
+        return connected.get() >= capacity.clients;
     }
 
     FromNode.Pong pong() {

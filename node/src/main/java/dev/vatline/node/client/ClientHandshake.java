@@ -3,6 +3,7 @@ package dev.vatline.node.client;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.map.TokenCheck;
@@ -26,6 +27,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     private long mapVersion;
     private int version;
     private int clientsNewest;
+    private boolean isTokenOld;
     private boolean isGreeted;
     private boolean isOver;
 
@@ -86,6 +88,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
 
     private void identify(ToNode.Hello hello) {
         if (!(connection.peer() instanceof Peer.Node(String name))) {
+            isTokenOld = Tokens.isOld(hello.token());
             tokens.start(hello.token(), this);
             return;
         }
@@ -110,7 +113,11 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     @Override
     public void recognized(Token token) {
         if (!isOver) {
-            acceptor.admit(connection, token, mapVersion, version, clientsNewest, this);
+            if (isTokenOld && self.takesOldTokens()) {
+                complaints.log("The token " + token.name()
+                        + " is from before 0.4.0. Replace it before the cluster version is raised");
+            }
+            acceptor.admit(connection, token, isTokenOld, mapVersion, version, clientsNewest, this);
             isOver = true;
         }
     }

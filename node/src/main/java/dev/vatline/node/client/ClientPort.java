@@ -4,9 +4,11 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.RequiredRoles;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.replica.ReplicaHost;
@@ -59,6 +61,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private final Self self;
     private final Accepted connection;
     private final Token token;
+    private final boolean isTokenOld;
     private final long welcomedMillis;
 
     /** The version whose forms the client reads and writes. */
@@ -87,6 +90,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             LoopClients home,
             Accepted connection,
             Token token,
+            boolean isTokenOld,
             boolean isSpare,
             int version,
             int clientsNewest) {
@@ -98,6 +102,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         this.home = home;
         this.connection = connection;
         this.token = token;
+        this.isTokenOld = isTokenOld;
         told = self.map();
         welcomedMillis = home.loop.steadyMillis();
         reassuredNanos = home.loop.steadyNanos();
@@ -239,6 +244,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         Token present = self.presentFormOf(token);
         if (present == null) {
             refuse(Cause.TOKEN, self.hasExpired(token) ? "the token has expired" : "the token has been revoked");
+        } else if (mayOnlyReplaceItself() && !(stage instanceof Welcomed)) {
+            refuse(Cause.TOKEN, Tokens.OLD_REFUSED);
         } else if (!token.equals(present)) {
             refuse(Cause.UNAVAILABLE, "the token's rights have changed: connect again");
         } else if (!(stage instanceof Welcomed) && version < Math.min(self.clusterVersion(), clientsNewest)) {
@@ -349,7 +356,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     }
 
     private void administer(ToNode.Administer request) {
-        if (token.grant().roles().isEmpty() && !self.isOfNode(token)) {
+        if (token.grant().roles().isEmpty() && !self.isOfNode(token) && !isTokenOld) {
             send(answer(request, lacks(Role.ADMINISTER)));
             return;
         }
@@ -369,6 +376,16 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         if (request instanceof AdminRequest.Found && self.isOfNode(token)) {
             return null;
         }
+        if (request instanceof AdminRequest.Amend(Amendment.Rekey rekey)) {
+            return mayOnlyReplaceItself() && rekey.oldDigest().equals(token.digest())
+                    ? null
+                    : new AdminReply.Refused(
+                            "only a token from before 0.4.0 can replace itself, from cluster version 6."
+                                    + " For any other, use `vatline token create --holder`");
+        }
+        if (mayOnlyReplaceItself()) {
+            return new AdminReply.Refused(Tokens.OLD_REFUSED);
+        }
         Role needed = RequiredRoles.of(request);
         if (!token.grant().may(needed)) {
             return lacks(needed);
@@ -378,6 +395,10 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
             return new AdminReply.Refused("a denial must name the token that sends it");
         }
         return self.isAlone() && !RequiredRoles.isTakenAlone(request) ? new AdminReply.Unavailable(Self.ALONE) : null;
+    }
+
+    private boolean mayOnlyReplaceItself() {
+        return isTokenOld && !self.takesOldTokens();
     }
 
     private AdminReply lacks(Role right) {

@@ -322,6 +322,7 @@ public final class MapLeader {
                     Amendment.Raise _,
                     Amendment.Zone _,
                     Amendment.Found _,
+                    Amendment.Rekey _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _,

@@ -8,6 +8,8 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterId;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
@@ -48,6 +50,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
     private static final long ALONE_AFTER_MILLIS = 60_000;
+    private static final int CUT_OFF_AFTER_ROUNDS = 3;
     private static final long DISMISS_EVERY_MILLIS = 5_000;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
@@ -105,6 +108,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private boolean isMeasuring;
     private boolean hasRoomyFile;
     private volatile boolean isMapSilent;
+    private volatile boolean isCutOff;
     private int unansweredCheckIns;
     private int lastDismissed = -1;
     private long dismissAgainMillis = Long.MIN_VALUE;
@@ -204,8 +208,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     public void received(Sender sender, PeerMessage.OfMap message) {
-        if (sender.node() != self.id() || message instanceof PeerMessage.Counted) {
+        if (endsIsolation(sender.node()) || message instanceof PeerMessage.Counted) {
             heardMillis = loop.steadyMillis();
+            isCutOff = false;
             self.setAlone(false);
         }
         MapLeader keeper = listener.mapLeader();
@@ -300,6 +305,32 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 sweepIfCurrent(version);
             }
         }
+    }
+
+    /** The map's leader counts too, wherever it is, since it has a majority. */
+    private boolean endsIsolation(int node) {
+        return node != self.id()
+                && (self.id() == ClusterMap.NOBODY
+                        || node >= self.map().nodes().size()
+                        || !isInOwnRegion(self.map().node(node))
+                        || !needsOtherRegions());
+    }
+
+    /** Whether every kernel needs another region to commit, so that a region loses nothing by refusing its clients while it is cut off. */
+    private boolean needsOtherRegions() {
+        Layout layout = self.charter().layout();
+        return layout.placement() == Placement.SPREAD
+                && layout.replicas() > 1
+                && !self.map().members().stream().allMatch(this::isInOwnRegion);
+    }
+
+    private boolean isInOwnRegion(ClusterMap.Member node) {
+        return node.region().equals(self.map().node(self.id()).region());
+    }
+
+    /** Whether several rounds of questions have had no answer that {@linkplain #endsIsolation counts}. Any thread may ask. */
+    public boolean isCutOff() {
+        return isCutOff;
     }
 
     /** Returns false if the check-in must go unanswered until what it shows has committed, since an answer replaces its echoes. */
@@ -455,10 +486,13 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 isMapSilent = true;
                 self.setAllKeepersUp(false);
                 askPeers(unansweredCheckIns - 1);
+                isCutOff = loop.steadyMillis() - heardMillis > CUT_OFF_AFTER_ROUNDS * tuning.checkInMillis();
                 if (self.id() != ClusterMap.NOBODY
                         && !self.isAlone()
                         && loop.steadyMillis() - heardMillis > ALONE_AFTER_MILLIS) {
-                    LOG.warn("Refusing clients: no other node has been heard from for a minute");
+                    LOG.warn(
+                            "Refusing clients: no other {} has been heard from for a minute",
+                            needsOtherRegions() ? "region" : "node");
                     self.setAlone(true);
                     listener.charterChanged();
                 }

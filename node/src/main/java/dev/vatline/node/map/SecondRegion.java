@@ -95,6 +95,7 @@ final class SecondRegion {
                     Amendment.Limit _,
                     Amendment.Raise _,
                     Amendment.Found _,
+                    Amendment.Rekey _,
                     Amendment.Issue _,
                     Amendment.Widen _,
                     Amendment.Revoke _ -> false;

@@ -48,6 +48,19 @@ record TokenChanges(CharterDraft draft) {
         draft.tokens.add(token);
     }
 
+    void rekey(String oldDigest, String digest) throws Objection {
+        if (!Tokens.isDigest(digest)
+                || draft.tokens.stream().anyMatch(token -> token.digest().equals(digest))) {
+            throw new Objection("a replacement needs the digest of a new secret");
+        }
+        if (draft.tokens.stream().noneMatch(token -> token.digest().equals(oldDigest))) {
+            throw new Objection("the token has been revoked or replaced");
+        }
+        draft.tokens.replaceAll(token -> token.digest().equals(oldDigest)
+                ? new Token(token.name(), digest, token.grant(), token.expiryMillis())
+                : token);
+    }
+
     void widen(Grant more) throws Objection {
         Grant rights = new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder());
         if (rights == null || draft.tokens.stream().noneMatch(token -> token.isOf(more.holder()))) {

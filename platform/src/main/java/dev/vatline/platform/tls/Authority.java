@@ -85,6 +85,11 @@ public final class Authority {
      * @param hosts names and addresses for browsers and other tools that check them; nodes and Java clients do not
      */
     public Issued issue(String nodeName, List<String> hosts, Path into, Instant now) {
+        return issue(nodeName, hosts, into, now, NODE_LIFE);
+    }
+
+    /** The same, for a certificate that lasts as long as given. */
+    public Issued issue(String nodeName, List<String> hosts, Path into, Instant now, Duration life) {
         checkNodeName(nodeName);
         var issued = new Issued(certificateFile(), into.resolve(nodeName + ".pem"), into.resolve(nodeName + ".key"));
         if (Files.exists(issued.certificate()) || Files.exists(issued.key())) {
@@ -93,7 +98,7 @@ public final class Authority {
         KeyPair keys = newKeys();
         var subject = new X500Principal("CN=" + nodeName);
         try {
-            byte[] signed = signer.forNode(subject, keys.getPublic(), hosts, now, NODE_LIFE);
+            byte[] signed = signer.forNode(subject, keys.getPublic(), hosts, now, life);
             save(issued.certificate(), signed, issued.key(), keys);
             Files.createDirectories(folder.resolve(LATEST_FOLDER));
             Files.copy(issued.certificate(), latest(nodeName), StandardCopyOption.REPLACE_EXISTING);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,6 +40,17 @@ class AuthorityTest {
         }
         Files.setPosixFilePermissions(ann.key(), PosixFilePermissions.fromString("rw-r--r--"));
         assertThatThrownBy(ann::load).hasMessageContaining("chmod 600");
+    }
+
+    @Test
+    void aShortCertificateIsRefusedOnceItHasExpired() {
+        Duration life = Duration.ofDays(7);
+        Authority.Issued fresh = authority.issue("fresh", List.of(), folder, now, life);
+        Authority.Issued old = authority.issue("old", List.of(), folder, now.minus(life.plusHours(1)), life);
+        var trusted = new TrustedAuthorities(Pem.certificates(authority.certificateFile()));
+
+        assertThat(trusted.objection(Pem.certificates(fresh.certificate()))).isEmpty();
+        assertThat(trusted.objection(Pem.certificates(old.certificate()))).isPresent();
     }
 
     @Test

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node has been removed, and its machine still has its certificate and its address. */
 class RemovedNodeTest {
@@ -64,38 +63,21 @@ class RemovedNodeTest {
                 .contains("not for this node");
     }
 
-    /** So that machine could answer it falsely. */
+    /** To a new client, a removed node and a member that is cut off look alike. Only its certificate's expiry ends that. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aClientThatStartsLaterDoesNotTakeItForAMember() {
+    void aClientThatStartsLaterAndKnowsOnlyItsAddressReachesNoVatThroughIt() {
         remove();
 
-        world.clientProcess(
-                "teller", "east", _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, World.TOKEN));
+        Client client = world.clientProcess(
+                        "teller",
+                        "east",
+                        _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, World.TOKEN))
+                .client();
+        var time = client.future(client.frontDesk().nowMillis());
         world.run(Duration.ofSeconds(5));
 
-        assertThat(senders).doesNotContain("teller");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void itIsNotShownTheSecretOfAnEarlierReleasesToken() {
-        String secret = "a secret with no key";
-        remove();
-        List<String> shown = new ArrayList<>();
-        world.network().tap((Host from, Host to, byte[] packet) -> {
-            if (to == removed.host()
-                    && from.name().equals("teller")
-                    && ToNode.decode(packet) instanceof ToNode.Hello hello) {
-                shown.add(hello.token());
-            }
-        });
-
-        world.clientProcess(
-                "teller", "east", _ -> ClientOptions.of(List.of(Host.addressOf(removed.name())), null, secret));
-        world.run(Duration.ofSeconds(5));
-
-        assertThat(shown).doesNotContain(secret);
+        assertThat(senders).contains("teller");
+        assertThat(time).isNotCompleted();
     }
 
     private void remove() {

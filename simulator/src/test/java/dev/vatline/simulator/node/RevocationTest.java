@@ -251,17 +251,23 @@ class RevocationTest {
                 .containsExactly(LEAKED.digest());
     }
 
+    /** Under {@code region} it must go on serving, and gets the same packets whether or not anything was revoked. */
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void aRegionThatNobodyCanTellStopsTakingIt() {
+    void aRegionThatNobodyCanTellIsNamedMakesNoTokenAndStopsTakingItOnceItIsBack() {
         cutOffTheWest();
-        revoke();
+        long version = revoke();
         world.run(Duration.ofMinutes(5));
+        Token spare = new Token("spare", Tokens.digest("spare"), Grant.everything("spare"));
 
-        thief = Probe.client(world, stray, SECRET).send(new ToNode.Attach(5).encode());
-        world.run(Duration.ofSeconds(1));
+        assertThat(operator.status().nodesBehind(version)).containsExactly("west-0", "west-1", "west-2");
+        assertThat(askStray(new AdminRequest.Amend(new Amendment.Issue(spare))))
+                .isInstanceOf(AdminReply.Unavailable.class);
 
-        assertThat(thief.last()).isInstanceOf(FromNode.Refused.class);
+        thief = Probe.client(world, stray, SECRET);
+        world.heal();
+        world.run(Duration.ofSeconds(15));
+        assertThat(thief.refusal().cause()).isEqualTo(Cause.TOKEN);
+        assertThat(world.node(stray).charter().tokens()).extracting(Token::name).containsExactly("admin");
     }
 
     @Test
