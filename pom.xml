@@ -475,7 +475,8 @@
             <configuration>
               <failOnWarning>true</failOnWarning>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial,-classfile,-path</arg>
+                <!-- The last two concern only the API's module, which must not make its users require JSpecify. -->
+                <arg>-Xlint:all,-processing,-serial,-classfile,-path,-exports,-missing-explicit-ctor</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- These are for a forked compiler, as under find-jdk. Maven's own JVM has them from .mvn/jvm.config. -->

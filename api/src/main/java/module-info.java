@@ -1,4 +1,4 @@
-/** All that a vat program sees. Every application has this module, so it names what the client and the test kit need of the JDK. */
+// Every application has this module, so it names what the client and the test kit need of the JDK.
 open module vatline.api {
     requires static org.jspecify;
     requires jdk.unsupported;

@@ -24,7 +24,7 @@ class ApplicationsTest {
         public static void main(String[] arguments) throws IOException {
             Path hosts = Path.of(System.getProperty("jdk.net.hosts.file"));
             Files.writeString(hosts, "127.0.0.2 node.test\n");
-            var _ = InetAddress.getByName("node.test");
+            var _ = InetAddress.getAllByName("node.test");
             var names = FreshAddresses.unlessChosen();
             for (String line : new String[] {"", "127.0.0.3 node.test\n"}) {
                 Files.writeString(hosts, line);
