@@ -10,6 +10,7 @@ import dev.vatline.simulator.random.Verdict;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SimCommand implements Callable<Integer> {
     private static final int MOST_NODES = 1000;
+    private static final int SERVICES_EVERY = 3;
     private static final int MOST_EXPLAINED = 5;
 
     private record Summary(long runs, long deliveries, long faults, long violations, List<Long> failedSeeds) {}
@@ -63,6 +65,11 @@ public final class SimCommand implements Callable<Integer> {
 
     @Option(names = "--moves", description = "Move vats from kernel to kernel in every run, and not only in some.")
     private boolean moves;
+
+    @Option(
+            names = "--services",
+            description = "Call a service and send keyed POSTs in every run that can, and not only in some.")
+    private boolean services;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
@@ -105,7 +112,8 @@ public final class SimCommand implements Callable<Integer> {
                                     ? " --gathered"
                                     : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
                             + (abandon ? " --abandon" : "")
-                            + (moves ? " --moves" : ""),
+                            + (moves ? " --moves" : "")
+                            + (services ? " --services" : ""),
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -138,6 +146,9 @@ public final class SimCommand implements Callable<Integer> {
                 : spread
                         ? Setting.spread(ofSeed)
                         : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
+        setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
+                ? setting.withServices()
+                : setting;
         return moves ? setting.withMoves() : setting;
     }
 

@@ -35,6 +35,10 @@ public enum Chore {
     GATHER,
     /** Suspends a node's virtual machine, or steps all clocks ahead in turn, and then asks every vat for the time. */
     DISTURB_CLOCKS,
+    /** Runs {@link ServiceTraffic} beside the programs. */
+    CALL_SERVICE,
+    /** Runs {@link KeyedPosts} beside the programs. */
+    POST_WITH_KEYS,
     /** Raises the version of a cluster that began at the oldest one of this release. */
     RAISE
 }

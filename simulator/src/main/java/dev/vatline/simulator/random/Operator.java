@@ -71,6 +71,8 @@ final class Operator {
     private CompletableFuture<?> growth = CompletableFuture.completedFuture(null);
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
+    private @Nullable ServiceTraffic traffic;
+    private @Nullable KeyedPosts posts;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -103,6 +105,8 @@ final class Operator {
                     world.clientProcess("landlord", "east", this::configure).client(),
                     setting.seed());
         }
+        traffic = has(Chore.CALL_SERVICE) ? new ServiceTraffic(world, setting, this::configure) : null;
+        posts = has(Chore.POST_WITH_KEYS) ? new KeyedPosts(world, setting, this::configure) : null;
         if (has(Chore.REVOKE)) {
             world.await(amend(new Amendment.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
             Client client = connect("holder");
@@ -125,6 +129,8 @@ final class Operator {
         if (landlord != null) {
             landlord.start();
         }
+        Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
+        Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
         if (setting.retiresKernels()) {
             retiring = new RetiringOperator(world, admin());
             retiring.start(setting, safeKernel);
@@ -215,6 +221,8 @@ final class Operator {
             retiring.awaitAnswers();
         }
         unfinished.forEach(world::await);
+        Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
+        Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
         awaitHealth();
         if (setting.growsReplicas()) {
             awaitThreeReplicas();

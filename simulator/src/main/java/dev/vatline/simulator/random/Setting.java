@@ -94,8 +94,13 @@ public record Setting(
                     dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
                     false);
         }
-        Set<Chore> chores =
-                EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER, Chore.DISTURB_CLOCKS));
+        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(
+                Chore.ABANDON,
+                Chore.GO_ON,
+                Chore.GATHER,
+                Chore.DISTURB_CLOCKS,
+                Chore.CALL_SERVICE,
+                Chore.POST_WITH_KEYS));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -190,6 +195,12 @@ public record Setting(
     /** This run, with its vats moving all the time. */
     public Setting withMoves() {
         return withChore(Chore.MOVE_VATS);
+    }
+
+    /** This run, with a service and keyed POSTs beside its programs, unless their checkers could not judge it. */
+    public Setting withServices() {
+        boolean losesCalls = isCut() || chores.contains(Chore.ABANDON) || chores.contains(Chore.BACK_UP);
+        return isTimed || losesCalls ? this : withChore(Chore.CALL_SERVICE).withChore(Chore.POST_WITH_KEYS);
     }
 
     Setting withChore(Chore chore) {

@@ -1,0 +1,156 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.World;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.values.directory.Move;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/**
+ * Sends a few keys again and again, as the web ports of nodes that crash would for keyed POSTs. Each key must run at most once,
+ * and every answer must be that of its one run. HTTP itself is not simulated.
+ */
+final class KeyedPosts {
+    interface Till extends Remote {
+        /** Returns the request's text and how many have run. */
+        Promise<String> pay(String request);
+
+        Promise<List<String>> receipts();
+    }
+
+    static final class Cashier extends Durable<Void> implements Till {
+        private final List<String> receipts = new ArrayList<>();
+
+        @Override
+        public Promise<String> pay(String request) {
+            receipts.add(request + "#" + receipts.size());
+            return Promise.of(receipts.getLast());
+        }
+
+        @Override
+        public Promise<List<String>> receipts() {
+            return Promise.of(receipts);
+        }
+    }
+
+    /** Two amounts under one key are two requests. */
+    private record Request(int key, int amount) {
+        String text() {
+            return key + ":" + amount;
+        }
+    }
+
+    private record Answer(Request request, String text) {}
+
+    private static final String VAT = "till";
+    private static final String REUSED = "KeyReused";
+    private static final int KEYS = 12;
+    private static final int MOST_ACTS = 60;
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+    private final World world;
+    private final SplittableRandom dice;
+    private final List<Integer> kernels;
+    private final List<SimulatedClient> ports;
+    private final List<Answer> answers = new ArrayList<>();
+    private boolean isFinishing;
+
+    KeyedPosts(World world, Setting setting, UnaryOperator<ClientOptions> options) {
+        this.world = world;
+        dice = new SplittableRandom(setting.seed() * 89);
+        kernels = world.kernelIds();
+        ports = List.of(
+                world.clientProcess("port-0", "east", options),
+                world.clientProcess("port-1", setting.regionNames().getLast(), options));
+        Client first = ports.getFirst().client();
+        first.await(first.create(VAT, Till.class, Blueprint.of(Cashier.class)));
+    }
+
+    void start() {
+        actSoon(0);
+    }
+
+    /** Comes once the world has healed. Every caller then retries, so each key has run by the end. */
+    void finish() {
+        isFinishing = true;
+        Client client = ports.getFirst().restart();
+        for (int key = 0; key < KEYS; key++) {
+            if (!world.runUntil(post(client, client.frontDesk(), new Request(key, 0))::isDone, PATIENCE)) {
+                throw world.failure("a keyed POST has no answer");
+            }
+        }
+        // A POST that lost the race for its key is answered before the winner has run.
+        world.settle();
+        List<String> receipts = client.await(client.lookup(VAT, Till.class).receipts(), PATIENCE);
+        for (Answer answer : answers) {
+            List<String> runs = receipts.stream()
+                    .filter(receipt -> receipt.startsWith(answer.request.key + ":"))
+                    .toList();
+            boolean isOwn = runs.size() == 1 && runs.getFirst().startsWith(answer.request.text() + "#");
+            if (runs.size() != 1 || !answer.text.equals(isOwn ? runs.getFirst() : REUSED)) {
+                throw world.failure("a keyed POST got " + answer + ", and its key ran as " + runs);
+            }
+        }
+        client.await(client.end(VAT), PATIENCE);
+        ports.forEach(port -> port.client().close());
+    }
+
+    /** The keys in use advance, so that first attempts meet faults all through the run. */
+    private void actSoon(int done) {
+        world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(200)), () -> {
+            if (!isFinishing && done < MOST_ACTS) {
+                act(Math.max(0, done * KEYS / MOST_ACTS - dice.nextInt(3)));
+                actSoon(done + 1);
+            }
+        });
+    }
+
+    private void act(int key) {
+        SimulatedClient port = ports.get(dice.nextInt(ports.size()));
+        Client client = dice.nextInt(8) == 0 ? port.restart() : port.client();
+        int kernel = kernels.get(dice.nextInt(kernels.size()));
+        if (dice.nextInt(15) == 0) {
+            var _ = client.future(client.frontDesk().move(Move.to(VAT, kernel, Move.Authority.FORCED)));
+        }
+        // A web port asks the host that its own map takes for the key's, which may be out of date.
+        FrontDesk desk =
+                dice.nextBoolean() ? client.frontDesk() : new HostDirectory(scopeOf(client), kernel, "").frontDesk();
+        var _ = post(client, desk, new Request(key, dice.nextInt(6) == 0 ? 1 : 0));
+    }
+
+    private CompletableFuture<?> post(Client client, FrontDesk desk, Request request) {
+        Scope scope = scopeOf(client);
+        Packed message = Packed.of(Values.message("pay", List.of(request.text()), scope), scope);
+        return client.future(desk.callOnce("key-" + request.key, request.text(), VAT, List.of(message)))
+                .thenCompose(keyed -> client.future(keyed.last()))
+                .handle((receipt, error) -> {
+                    Throwable cause = error == null || error instanceof Failure ? error : error.getCause();
+                    String text = cause instanceof Failure failure
+                            ? failure.type()
+                            : String.valueOf(cause == null ? receipt : cause);
+                    return client.ended().isDone() || answers.add(new Answer(request, text));
+                });
+    }
+
+    private static Scope scopeOf(Client client) {
+        return Objects.requireNonNull(References.handleOf(client.frontDesk())).scope();
+    }
+}
