@@ -67,9 +67,9 @@ Most of those calls wait in a few busy lanes, so the slowest took 4 s. One call 
 ## A lane is not a reference
 
 A test on real processes found two calls of one lane in the wrong order, once in 12,222, while services moved. Each had used a fresh `service(...)`, as the manual's example did.
-Those are two promises, and E-order says nothing about two. The manual had promised order for a lane, which was never built. Ordering them would need a rule in the protocol, so the example now keeps its reference, and the manual says why.
+Those are two promises, and E-order says nothing about two. The manual had promised order for a lane, which was never built. Ordering them would need a rule in the protocol, so the example kept its reference.
 
 The service cannot mend it. Say that a call arrives on a kept reference. In one history its caller had sent another on a fresh reference, which is still at a directory shard that is cut off. In the other it had not. The service sees the same in both, so it would have to hold every call until it had heard from the directory.
 
 The caller could. A client that gave out one reference for each lane was built, and kept the order. But `ServiceFull` then broke the lane for that client for good, which failed two tests. It cannot know when to forget the reference, since a one-way call reports no failure, and one holder's `release` would end the others' reference. So it was undone.
-What is left to try is to hold a call in its sender until that sender's calls on its other references to the lane have arrived. A kernel would have to save which references are lanes.
+Release 0.6.0 [gives each caller one reference](lanes.md) in a way that avoids both.

@@ -1,0 +1,63 @@
+# One reference for each lane
+
+## The problem
+
+Each `service(...)` was a request to the directory, and gave a new object. E-order says nothing about two references, so a call on a fresh one could be passed by a later call on a kept one. Real processes
+showed it once in 12,222 calls. The service [cannot mend that](services.md#a-lane-is-not-a-reference): it does not know of a call that is still at a shard. Only the caller does.
+
+A second row of the known issues was an attempt that takes effect after it was given up.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One reference for each caller and service, with the lane's name in each message | Rejected. A saved lane would be a new kind of value. Its design renewed a broken reference at the next `service(...)`, so after `ServiceFull` a later call took the refused one's place. |
+| Keep every lane that a caller has asked for | Rejected. The manual suggests a lane for each payment, so that is a leak. |
+| Keep it while the kernel's entry lingers, until its frames have passed | Rejected. Passing the gate orders calls to one object only. A new `Lane` overtakes an old one's chain of receipts. `LanesTest` shows that with 200 calls that carry a reference. |
+| The service gives one `Lane` object to all callers | Rejected. One caller's `ServiceFull` would break the lane for everyone. |
+| **The caller keeps it while it is held, or until a flush behind its calls is answered** | Chosen. |
+| Close a lane when a call that may have begun is given up | Rejected. One timeout would close the lane `""` for every client, and a late post can still land after it is opened again. |
+| **Give each call a position, which the receiver checks** | Chosen. Only the receiver can tell a late attempt from a lost one. |
+
+## In a vat
+
+A vat has no state apart from its objects', and nothing in a turn knows what other objects hold. The c-list does. So an entry can have a **label**, which is 128 bits of the SHA-256 of the service's and the lane's names.
+The label is part of the entry, and so moves and ends with it. The table from labels to names is only an index, which a move's target builds as the entries arrive. A promise hands its label to the object that it settles to.
+
+A turn that has called a labelled reference also sends `service.flush` on it, and saves a step that mentions the reference and awaits the answer. The step runs no code of the program's. So "busy" needed no new kind of wait.
+The flush goes through the queue, so a refusal of the calls before it is sent first.
+
+It costs each such turn one more call, two short turns in the service and one in the caller. Flushing only when a vat lets go would spare callers that keep their lanes. But the kernel would then have to send a call while it sweeps entries. That was not built.
+
+## In a client
+
+A client that handed out one handle had [been built and undone](services.md#a-lane-is-not-a-reference), since one holder's `release` ended the others'. It would also change `once`: a block that asks for its lane has that request in its saved fingerprint,
+whatever its process had asked before. So each `service(...)` still asks, and gives a handle of its own. The client keeps one more reference for the lane, and puts it in the handle's place when it numbers a request. It has one flush under way for each lane.
+
+## What counts as a request to renew
+
+`renewService` does. So does letting go, once no call is on its way, as for a reference that a cut broke. Keeping broken lanes for ever would leak, and would stop programs that drop a failed reference as 0.5.0's manual said.
+A request that failed with `NoSuchVat` gave no reference, so a program that starts before its service does not stay broken.
+
+## Positions
+
+A call's number in its queue already rose within each lane. But it began at 1 in a service that was created again, and went back at a restore, after which a receiver would have refused every call. It is now at least the time in microseconds.
+That changes no format, and 0.5.0 counts on from it.
+
+## The random runs
+
+`ServiceTraffic` has two vats and a client ask for, keep and drop lanes, while they and the service move and workers crash. `KeyedPosts` sends what a web port would for keyed POSTs, from processes that crash. `ServiceRunsTest` removes
+five rules in turn, and the runs notice each. Neither runs beside `abandon`, a restore or a cut, since their checkers would have to excuse lost calls.
+
+## Wrong guesses
+
+- The client's own reference first had no record of the names that it was asked by. A promise that the program had resolved to a lane then settled to an object that no fingerprint knew, and true retries of `once` failed. `RandomArgumentsTest` found it.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `ServicesTest.oneCallersReferencesToALaneKeepItsOrder` | It now passes. |
+| `ServicesTest.norDoesOneThatOverrunsByMinutes`, expected to fail | It asked what no node can give. `LanesTest.aReceiverCanRefuse*` has the same history, and demands `UNKNOWN` and that the position shows the attempt to be late. |
+| `ServicesTest.aFullBacklogBreaks*`, `whatIsTooLarge*`, `StrayLanesTest` | They get their second reference from `renewService`. The first now also demands that `service` stays broken. |
+| `LaneAtTheGateTest` | It holds calls by the lane object's name, so it gets its two references to one lane from `lookup`. |
