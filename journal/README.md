@@ -123,6 +123,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | Entry | Subject |
 |---|---|
 | [Services](services.md) | Calling the outside through a vat that queues, and showing calls that nobody answers |
+| [Lanes](lanes.md) | One reference for each caller and lane, and positions that let a receiver refuse a late attempt |
+| [HTTP to the outside](http-clients.md) | One client for posts and spans, and the web port behind proxies |
 | [Values](values.md) | Encoding messages and fields |
 | [A turn's cost](turn-cost.md) | Generated accessors, and why objects are still decoded for each turn |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |

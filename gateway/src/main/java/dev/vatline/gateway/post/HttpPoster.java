@@ -66,9 +66,6 @@ record HttpPoster(
     /** Some servers would choose XML. The last part keeps one that labels JSON as text from answering 406. */
     private static final String ACCEPTED = "application/json, application/problem+json, */*;q=0.1";
 
-    private static final String NEEDS_FILE =
-            "the node needs %s beside its key, not readable by every user, with one or more lines of ASCII such as `Name: value`";
-
     /** While it is being parsed, a reply can take 25 times its size. */
     private static final Object PARSING = new Object();
 
@@ -115,7 +112,13 @@ record HttpPoster(
         HttpPost request = PostClient.request(endpoint.url(), body);
         Optional<String> file = endpoint.credentials().map(name -> name + ".headers");
         if (file.isPresent() && !addHeaders(credentials.resolve(file.get()), request)) {
-            done.accept(failure(NOT_RUN, "NoCredentials", NEEDS_FILE.formatted(file.get())), false);
+            done.accept(
+                    failure(
+                            NOT_RUN,
+                            "NoCredentials",
+                            "the node needs %s beside its key, not readable by every user, with one or more lines of ASCII such as `Name: value`"
+                                    .formatted(file.get())),
+                    false);
             return;
         }
         describe(job, request);

@@ -41,9 +41,6 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
     private static final long STRANGER_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long ADMITTED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    /** Longer than the 60 s for which load balancers usually keep a connection, or one could send a request as this closes it. */
-    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(75);
-
     /** After a refusal the rest of the body is read and dropped this long, or its sender might never see the answer. */
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -251,7 +248,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
                             answered.complete(null);
                             if (written.isSuccess() && keepsAlive) {
                                 stage = Simple.IDLE;
-                                closeAfter(lobby.isStranger(socket) ? STRANGER_NANOS : IDLE_NANOS);
+                                closeAfter(lobby.isStranger(socket) ? STRANGER_NANOS : lobby.idleNanos);
                                 drain();
                             } else {
                                 socket.close();

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class Lobby {
     final Node node;
     final WebRoutes routes;
     final NettyLoop loop;
+    final long idleNanos;
 
     private final Supplier<@Nullable SslContext> certificates;
     private final int mostAdmitted;
@@ -39,6 +41,7 @@ final class Lobby {
     Lobby(WebPort.Site site, WebRoutes routes, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
         this.routes = routes;
+        idleNanos = TimeUnit.MILLISECONDS.toNanos(site.web().idleMillis());
         certificates = site.tls();
         this.loop = loop;
         inflow = new Inflow(

@@ -64,8 +64,9 @@ public record NodeConfig(
      * The web port.
      *
      * @param identity what it shows to browsers, or null for plain HTTP
+     * @param idleMillis how long a connection is kept between requests. A load balancer, which commonly keeps one for 60 s, must close first.
      */
-    public record Web(Address listen, @Nullable Identity identity, int threads, int maxConnections) {}
+    public record Web(Address listen, @Nullable Identity identity, int threads, int maxConnections, long idleMillis) {}
 
     /**
      * What is traced, and where the spans go.

@@ -62,7 +62,7 @@ public final class PostClient implements AutoCloseable {
         byte[] read(int status, InputStream body) throws IOException, InterruptedException;
     }
 
-    /** @param pause what its {@code Retry-After} asks for, or zero */
+    /** What a server said. The pause is what its {@code Retry-After} asks for, or zero. */
     public record Reply(int status, Duration pause, byte[] body) {}
 
     private final CloseableHttpClient http;
