@@ -56,6 +56,12 @@ class ConfigFileTest {
     }
 
     @Test
+    void theWebPortKeepsAnIdleConnectionForLongerThanAMinuteOrAsItIsTold() throws IOException {
+        assertThat(read(SAMPLE).web().idleMillis()).isGreaterThan(60_000);
+        assertThat(read(SAMPLE + "idle_timeout = '11m'").web().idleMillis()).isEqualTo(660_000);
+    }
+
+    @Test
     void fillsInDefaultsAndResolvesPathsBesideTheFile() throws IOException {
         NodeConfig config = read(SAMPLE);
 
