@@ -13,6 +13,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.migration.RaiseConditions;
 import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.netty.NettyLoop;
@@ -157,6 +158,14 @@ public final class Inspector implements AutoCloseable {
                 .min()
                 .orElseThrow();
         if (reports.clusterVersion() < newest) {
+            // A new cluster has no conditions, but the command may have been repeated on one that has served.
+            Probe probe = new Probe(admin, CompletableFuture::join, (_, _) -> {});
+            if (!new RaiseConditions(probe, reports.clusterVersion())
+                    .unanswered(List.of())
+                    .isEmpty()) {
+                return Optional.of(
+                        "the cluster cannot be raised to version " + newest + " yet: see `vatline cluster-version`");
+            }
             AdminReply reply = ask(new AdminRequest.Amend(new Amendment.Raise(newest)));
             if (!(reply instanceof AdminReply.Done)) {
                 return Optional.of(reply.reason());

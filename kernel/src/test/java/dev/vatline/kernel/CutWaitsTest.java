@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
@@ -14,13 +18,14 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait for a cut follows its reference to whichever kernel that leads to. */
 class CutWaitsTest {
@@ -65,8 +70,7 @@ class CutWaitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "format 2 did not save the reference", withExceptions = AssertionError.class)
-    void oneThatTheSecondReleaseSavedRunsAfterItsObjectHasMoved() {
+    void anOperatorFindsAWaitThatTheSecondReleaseSavedAndRunsItOnce() {
         client.ask(ann, "watch", sink);
         script.settle();
         Machine machine = script.rig.machines.get(1);
@@ -82,14 +86,27 @@ class CutWaitsTest {
             machine.rows.put(Key.toBytes(Space.CONTINUATIONS, key.major(), key.minor()), out.finish());
         });
         script.rig.clock.runFor(1000);
-        client.await(script.move(sink, 2, 0));
-        client.ask(ann, "flood 1");
-        script.settle();
+        client.ask(ann, "watch", leaves);
+        List<Fact.Continuing> waits = new ArrayList<>();
+        machine.use(kernel -> kernel.examine(Query.of(Range.all(Space.CONTINUATIONS)))
+                .facts()
+                .forEach(fact -> waits.add((Fact.Continuing) fact)));
+        assertThat(waits)
+                .extracting(Fact.Continuing::vatOfOldCutWait)
+                .map(Optional::isPresent)
+                .containsExactly(true, false);
+        long vat = waits.getFirst().vatOfOldCutWait().orElseThrow();
 
-        client.ask(ann, "flood 60");
-        client.await(script.move(sink, 0, 2));
+        List<Boolean> areRun = new ArrayList<>();
+        for (Fact.Continuing wait : List.of(waits.getFirst(), waits.getFirst(), waits.getLast())) {
+            machine.use(kernel ->
+                    areRun.add(kernel.breakPromise(new Breakage(Space.CONTINUATIONS, vat, wait.id(), wait.id(), ""))));
+        }
 
+        assertThat(areRun).containsExactly(true, true, false);
         assertSeen("cut");
+        client.ask(ann, "flood 60", leaves);
+        assertSeen("cut", "cut");
     }
 
     @Test

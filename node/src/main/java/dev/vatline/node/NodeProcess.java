@@ -155,9 +155,19 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Throws if the node must not start on its data folder, and otherwise gives what an operator should know. It changes nothing. */
     public static List<String> checkData(NodeConfig config) {
+        requireOwnData(config);
+        return FolderCheck.require(config.data(), config.firstCharter());
+    }
+
+    /** The same for {@code node --check}, which also throws if a program must be mended first. */
+    public static List<String> checkDataAndPrograms(NodeConfig config) {
+        requireOwnData(config);
+        return FolderCheck.beforeInstalling(config.data(), config.firstCharter());
+    }
+
+    private static void requireOwnData(NodeConfig config) {
         DataFolder.requireFit(config.data(), config.founding().identity(), config.name());
         Restore.requireFinished(config.data());
-        return FolderCheck.require(config.data(), config.firstCharter());
     }
 
     /** Locks a node's data folder, which must be new or its own. */

@@ -33,7 +33,7 @@ public final class NodeCommand implements Callable<Integer> {
             config.readTls();
             checkWebFiles(config);
             describe(config);
-            NodeProcess.checkData(config).forEach(System.out::println);
+            NodeProcess.checkDataAndPrograms(config).forEach(System.out::println);
         } else {
             NodeMain.run(config);
         }

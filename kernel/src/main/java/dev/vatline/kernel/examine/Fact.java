@@ -190,6 +190,7 @@ public sealed interface Fact {
      *
      * @param missing how many more of its promises must settle
      * @param hasFailed whether it is only kept so that an operator can retry it
+     * @param vatOfOldCutWait present only if it waits for a cut, and was saved without its reference
      */
     record Continuing(
             long id,
@@ -200,7 +201,8 @@ public sealed interface Fact {
             long deadlineMillis,
             boolean awaitsCut,
             boolean hasFailed,
-            long sinceMillis)
+            long sinceMillis,
+            Optional<Long> vatOfOldCutWait)
             implements Fact {
         @Override
         public boolean concerns(long name) {

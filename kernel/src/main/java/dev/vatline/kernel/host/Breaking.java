@@ -12,6 +12,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.vat.CutWaits;
 import dev.vatline.kernel.vat.Pacing;
 import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.Vats;
@@ -35,9 +36,17 @@ public final class Breaking {
     private final Pacing pacing;
     private final Parking parking;
     private final OpenCalls openCalls;
+    private final CutWaits cutWaits;
     private final Protocol protocol;
 
-    Breaking(Store store, Vats vats, Pacing pacing, Parking parking, OpenCalls openCalls, Protocol protocol) {
+    Breaking(
+            Store store,
+            Vats vats,
+            Pacing pacing,
+            Parking parking,
+            OpenCalls openCalls,
+            CutWaits cutWaits,
+            Protocol protocol) {
         last = store.table(
                 Space.LAST_BREAK,
                 (done, out) -> out.name(done.name).text(done.reason),
@@ -46,6 +55,7 @@ public final class Breaking {
         this.pacing = pacing;
         this.parking = parking;
         this.openCalls = openCalls;
+        this.cutWaits = cutWaits;
         this.protocol = protocol;
     }
 
@@ -66,6 +76,8 @@ public final class Breaking {
         Outcome.Failure failure = Errors.brokenByOperator(order.reason());
         if (order.space() == Space.PLACES) {
             return protocol.places.breakWith(order.name(), failure);
+        } else if (order.space() == Space.CONTINUATIONS) {
+            return cutWaits.runOld(order.owner(), order.index());
         }
         List<Reply> taken = new ArrayList<>();
         UnaryOperator<Call> strip = call -> {

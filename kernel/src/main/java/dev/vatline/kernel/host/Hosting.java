@@ -141,7 +141,7 @@ public final class Hosting {
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
         turns.residents = new Residents(vats, heap, sessions, protocol.homes);
-        breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
+        breaking = new Breaking(store, vats, pacing, parking, openCalls, continuations.cutWaits, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
         Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);

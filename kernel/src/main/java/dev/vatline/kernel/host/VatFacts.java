@@ -31,6 +31,7 @@ import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Every kind of row, for an operator. Those of vats and sessions are read here. */
@@ -85,7 +86,8 @@ record VatFacts(
                         step.deadlineMillis,
                         step.connection != Continuation.NO_CONNECTION,
                         step.isCall || failures.has(key.minor()),
-                        step.sinceMillis));
+                        step.sinceMillis,
+                        Optional.of(key.major()).filter(_ -> step.isOldCutWait())));
             }
             case INBOXES ->
                 switch (Mail.read(in)) {

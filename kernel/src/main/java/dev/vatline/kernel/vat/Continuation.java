@@ -97,6 +97,11 @@ public final class Continuation {
         return connection == NO_CONNECTION ? promises : Value.EMPTY.references();
     }
 
+    /** Whether it waits for a cut, and format 2 saved it without its reference. */
+    public boolean isOldCutWait() {
+        return connection != NO_CONNECTION && promises.length == 0;
+    }
+
     /** The call that it keeps, which nobody is waiting for. */
     public Call asCall() {
         Steps steps = chain != null ? chain : Steps.of(List.of(new Parcel(message, List.of())));

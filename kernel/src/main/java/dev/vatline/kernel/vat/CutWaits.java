@@ -29,10 +29,20 @@ public record CutWaits(Table<Continuation> continuations, Connections connection
         }
     }
 
+    /** Runs a wait that was saved without its reference, as a cut would. Returns whether there is one. */
+    public boolean runOld(long vat, long id) {
+        Continuation wait = continuations.peek(vat, id);
+        if (wait == null || !wait.isOldCutWait()) {
+            return false;
+        }
+        connections.cancelAwaitCut(vat, wait.connection, id);
+        vats.notice(vat, id);
+        return true;
+    }
+
     private void follow(long vat, long id) {
         Continuation wait = Objects.requireNonNull(continuations.peek(vat, id));
-        // Format 2 did not save the reference.
-        int present = wait.promises.length == 0 ? wait.connection : sending.homeOf(vat, wait.promises[0]);
+        int present = wait.isOldCutWait() ? wait.connection : sending.homeOf(vat, wait.promises[0]);
         if (wait.promises.length > 0 && sending.isBroken(vat, wait.promises[0])) {
             connections.cancelAwaitCut(vat, wait.connection, id);
             vats.notice(vat, id);

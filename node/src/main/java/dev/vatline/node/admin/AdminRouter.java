@@ -187,11 +187,11 @@ public final class AdminRouter {
             reply.accept(
                     new AdminReply.Refused(
                             "this cluster has development = true, and never gains a node. Take a backup, and restore it on a larger cluster"));
-        } else if (amendment instanceof Amendment.Raise(int version)) {
+        } else if (amendment instanceof Amendment.Raise raise) {
             askStatus(
                     everyone(),
                     status -> new UpgradeProgress(status)
-                            .objection(version)
+                            .objection(raise)
                             .ifPresentOrElse(
                                     reason -> reply.accept(new AdminReply.Refused(reason)),
                                     () -> askGroup(proposal, Charter.KEEPERS, reply)));

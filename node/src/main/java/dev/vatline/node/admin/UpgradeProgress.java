@@ -1,11 +1,21 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
 import java.util.List;
 import java.util.Optional;
 
 /** What the nodes' reports say of an upgrade of Vatline itself. */
 public record UpgradeProgress(AdminReply.Reports reports) {
+    /** Why a raise must be refused. */
+    public Optional<String> objection(Amendment.Raise raise) {
+        boolean isUnchecked = raise.vouched().isEmpty() && raise.version() > reports.clusterVersion();
+        return objection(raise.version())
+                .or(() -> Optional.of("only the new release's `vatline cluster-version` can raise the version,"
+                                + " since it checks the programs first")
+                        .filter(_ -> isUnchecked));
+    }
+
     /** Why the cluster must not go to a version. A silent node counts against it, since it may come back on any release. */
     public Optional<String> objection(int version) {
         if (version <= reports.clusterVersion()) {

@@ -21,6 +21,7 @@ import dev.vatline.values.directory.AuditRetention.Share;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -179,7 +180,13 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                 List.of("token widen", it.more().holder(), it.more().describe());
             case Amendment.Limit(Quota(String vats, long bytes)) ->
                 List.of("quota", Labels.printable(vats), bytes == 0 ? "removed" : bytes + " bytes");
-            case Amendment.Raise(int version) -> List.of("cluster-version", String.valueOf(version), "");
+            case Amendment.Raise(int version, Optional<List<String>> vouched) ->
+                List.of(
+                        "cluster-version",
+                        String.valueOf(version),
+                        vouched.filter(words -> !words.isEmpty())
+                                .map(words -> "vouching for " + words)
+                                .orElse(""));
             case Amendment.Revoke(String name) -> List.of("token revoke", name, "");
         };
     }

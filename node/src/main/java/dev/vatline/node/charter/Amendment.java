@@ -66,8 +66,20 @@ public sealed interface Amendment {
     /** Moves every kernel's followers to where another placement has them. */
     record Place(Placement placement) implements Amendment {}
 
-    /** Raises the {@link ClusterVersion}. The node that passes this on has found that every node has it. */
-    record Raise(int version) implements Amendment {}
+    /**
+     * Raises the {@link ClusterVersion}. The node that passes this on has found that every node has it.
+     *
+     * @param vouched the words that answered its conditions. It is absent from release 0.5.0, which does not know those.
+     */
+    record Raise(int version, Optional<List<String>> vouched) implements Amendment {
+        public Raise(int version, List<String> vouched) {
+            this(version, Optional.of(List.copyOf(vouched)));
+        }
+
+        public Raise(int version) {
+            this(version, List.of());
+        }
+    }
 
     /** Gives a cluster that has no token its first, and its {@link ClusterId}. */
     record Found(String digest) implements Amendment {}

@@ -1,6 +1,7 @@
 package dev.vatline.node.migration;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.StoppedReplica;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Looks for {@link Obstacle}s in a data folder before this release changes it, while the release that wrote it can still open it. */
 public final class FolderCheck {
@@ -25,10 +27,12 @@ public final class FolderCheck {
     private final Set<String> obstacles = new LinkedHashSet<>();
     private final List<String> notes = new ArrayList<>();
     private final boolean needsFullStop;
+    private final boolean isAskedFor;
     private int oldReplicas;
 
-    private FolderCheck(Storage storage, Charter founding) {
+    private FolderCheck(Storage storage, Charter founding, boolean isAskedFor) {
         this.storage = storage;
+        this.isAskedFor = isAskedFor;
         byte[] saved = storage.load(Charter.FILE);
         needsFullStop = saved != null && Migrations.needsFullStop(saved);
         obstacles.addAll(Migrations.obstaclesInCharter(saved));
@@ -45,10 +49,22 @@ public final class FolderCheck {
      * @throws CannotMigrateException if a node must not start on it
      */
     public static List<String> require(Path folder, Charter founding) {
+        return check(folder, founding, false);
+    }
+
+    /**
+     * The same for an operator who asks, before this release is installed. It also tries the programs of any cluster that has yet to
+     * be raised, and throws for one whose turns would be parked. No node refuses to start for that.
+     */
+    public static List<String> beforeInstalling(Path folder, Charter founding) {
+        return check(folder, founding, true);
+    }
+
+    private static List<String> check(Path folder, Charter founding, boolean isAskedFor) {
         if (!Files.isDirectory(folder)) {
             return List.of();
         }
-        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding).verdict(folder))
+        return DataFolder.peek(folder, storage -> new FolderCheck(storage, founding, isAskedFor).verdict(folder))
                 .orElseGet(() -> requireVersion(folder));
     }
 
@@ -64,7 +80,9 @@ public final class FolderCheck {
                                 .formatted(inUse));
             }
         }
-        return List.of("A node is running on " + inUse + ", so its data was not checked.");
+        return List.of(
+                "A node is running on " + inUse
+                        + ", so its data was not checked. This release's `vatline cluster-version` checks the programs of a running cluster.");
     }
 
     /** What is left of a kernel that has left its cluster is never served again. */
@@ -77,17 +95,27 @@ public final class FolderCheck {
     private void check(int group, Charter charter) {
         StoppedReplica replica = new StoppedReplica(storage, group);
         try {
-            if (replica.isInOldFormat()) {
-                oldReplicas++;
+            boolean isOld = replica.isInOldFormat();
+            if (isOld || (isAskedFor && charter.clusterVersion() < Versions.V6 && group != Charter.KEEPERS)) {
                 try (OfflineRows rows = replica.rows()) {
                     StoredGroup stored = new StoredGroup(group, rows, charter, Settings.DEFAULT);
-                    obstacles.addAll(GroupMigrator.obstaclesIn(stored));
-                    programs.check(stored);
+                    if (isOld) {
+                        oldReplicas++;
+                        obstacles.addAll(GroupMigrator.obstaclesIn(stored));
+                    }
+                    hostsIn(group, charter).forEach(host -> programs.check(new StoredPrograms(stored, host)));
                 }
             }
         } catch (DamageException | UncheckedIOException | MalformedException e) {
             notes.add("The replica of %s could not be checked: %s.".formatted(Charter.show(group), e.getMessage()));
         }
+    }
+
+    /** A retired kernel's host is in its heir. */
+    private static IntStream hostsIn(int group, Charter charter) {
+        return charter.map().kernels().stream()
+                .mapToInt(ClusterMap.Seat::kernel)
+                .filter(kernel -> charter.map().successorOf(kernel) == group);
     }
 
     private List<String> verdict(Path folder) {
@@ -99,7 +127,11 @@ public final class FolderCheck {
                     "An earlier release wrote %s. This one migrates it when it starts, and there is no way back but a backup. Stop every node before you start any."
                             .formatted(folder));
         }
-        notes.addAll(programs.notes());
+        programs.concerns().forEach(concern -> notes.add(concern.text()));
+        if (isAskedFor && programs.concerns().stream().anyMatch(Concern::stopsInstalling)) {
+            throw new CannotMigrateException("a program in %s is not ready for this release.\n\n%s"
+                    .formatted(folder, String.join("\n\n", notes)));
+        }
         return notes;
     }
 }

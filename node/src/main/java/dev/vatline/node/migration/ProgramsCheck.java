@@ -1,6 +1,7 @@
 package dev.vatline.node.migration;
 
-import dev.vatline.node.charter.Charter;
+import dev.vatline.runtime.host.Installation;
+import dev.vatline.runtime.program.ComponentHistory;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
@@ -9,69 +10,149 @@ import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RangeCalls;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
+import dev.vatline.runtime.program.Vouches.Claim;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
-/** Lists the programs that an earlier release deployed, and that this release would refuse or park objects of. It loads their jars. */
+/**
+ * Lists the programs that an earlier release deployed, and that a rule of this release affects. It loads their jars, but no trusted
+ * one, since that could have effects.
+ */
 final class ProgramsCheck {
     private final Set<List<String>> seen = new HashSet<>();
-    private final List<String> notes = new ArrayList<>();
+    private final Set<Concern> concerns = new LinkedHashSet<>();
 
-    List<String> notes() {
-        return notes;
+    List<Concern> concerns() {
+        return List.copyOf(concerns);
     }
 
-    void check(StoredGroup kernel) {
-        if (kernel.id() != Charter.KEEPERS) {
-            StoredPrograms programs = new StoredPrograms(kernel);
-            programs.installed().forEach((program, digest) -> check(programs, program, digest));
-            programs.registered().forEach((program, digest) -> {
-                check(programs, program, digest);
-                checkFields(programs, program, digest);
-            });
-        }
+    void check(StoredPrograms host) {
+        host.installed().forEach((program, installation) -> checkInstalled(host, program, installation));
+        host.registered().forEach((program, versions) -> checkRegistered(host, program, versions));
     }
 
-    private void check(StoredPrograms programs, String program, String digest) {
-        if (!Jar.isTrusted(digest) && seen.add(List.of(program, digest))) {
-            programs.jar(digest).ifPresent(jar -> judge(program, jar));
-        }
-    }
-
-    private void checkFields(StoredPrograms programs, String program, String running) {
-        List<String> versions = programs.versionsOf(program);
-        if (versions.size() == 1) {
+    private void checkInstalled(StoredPrograms host, String program, Installation installation) {
+        checkJar(host, program, installation.current());
+        if (installation.doubtful().isEmpty() || installation.staged().isPresent()) {
             return;
         }
-        HostSettings.standardize();
-        PastUpgrades past = PastUpgrades.of(versions.stream()
-                .filter(digest -> !Jar.isTrusted(digest))
-                .flatMap(digest -> programs.jar(digest).stream())
-                .toList());
-        if (!past.unsetFields().isEmpty() && seen.add(List.of(program, "unset"))) {
-            notes.add(("An upgrade of the program %s may have left zero or nothing in these fields of its old objects."
-                            + " Unless that was meant, or has been mended, add a @Migration that sets them:%n%s")
-                    .formatted(program, String.join("\n", past.unsetFields())));
+        host.history(program)
+                .ifPresentOrElse(
+                        history -> checkRollback(host, program, installation.current(), history),
+                        () -> concerns.add(Concern.note(
+                                ("A kernel has no history of the program %s, so it will park a turn that reads a removed"
+                                                + " component. To send it, run `vatline upgrade` with the running jar.")
+                                        .formatted(program))));
+    }
+
+    private void checkRegistered(StoredPrograms host, String program, StoredPrograms.Versions versions) {
+        checkJar(host, program, versions.running());
+        if (versions.digests().size() == 1) {
+            return;
         }
-        List<String> fields = new Upgrade(past.saved(), schemaOf(programs, running)).unclearFields();
-        if (!fields.isEmpty() && seen.add(List.of(program))) {
-            notes.add("Old objects of the program %s may wait for an upgrade:%n%s"
-                    .formatted(program, String.join("\n", fields)));
+        Schema history = host.schema(program).orElseGet(Schema::empty);
+        if (versions.current() < versions.digests().size() && !versions.changing()) {
+            checkRollback(host, program, versions.running(), history);
+            if (Jar.isTrusted(versions.running())) {
+                concerns.add(Concern.note(
+                        ("The trusted program %s is rolled back, and cannot be checked. If a later version changed a saved"
+                                        + " record, turns will be parked: go forward first, with `vatline rollback %<s --to %d`.")
+                                .formatted(program, versions.digests().size())));
+            }
+        }
+        HostSettings.standardize();
+        PastUpgrades past = PastUpgrades.of(
+                versions.digests().stream()
+                        .map(digest -> isolatedJar(host, digest))
+                        .toList(),
+                history);
+        checkFields(program, versions, past);
+        List<String> unclear = new Upgrade(past.saved(), schemaOf(host, versions.running())).unclearFields();
+        if (!unclear.isEmpty()) {
+            concerns.add(Concern.note(
+                    "Old objects of the program %s may wait for an upgrade:%n%s".formatted(program, lines(unclear))));
+        }
+        checkRecords(program, new ComponentHistory(history.isComplete() ? history : past.saved()), past);
+    }
+
+    private void checkFields(String program, StoredPrograms.Versions versions, PastUpgrades past) {
+        List<String> fields = new ArrayList<>(past.unsetFields());
+        if (versions.digests().stream().anyMatch(Jar::isTrusted)) {
+            fields.add("any that a trusted version added, since those cannot be checked");
+        }
+        if (!fields.isEmpty()) {
+            concerns.add(Concern.beforeRaising(
+                    ("An upgrade of the program %s may have left zero or nothing in these fields of its old objects."
+                                    + " Add a @Migration that sets them:%n%s")
+                            .formatted(program, lines(fields)),
+                    "if that was meant, or has been mended",
+                    Claim.EMPTY,
+                    program));
         }
     }
 
-    /** It has no parts if the jar is dropped or refused. A trusted one is not loaded, since that could have effects. */
-    private static Schema schemaOf(StoredPrograms programs, String digest) {
+    private void checkRecords(String program, ComponentHistory history, PastUpgrades past) {
+        if (!history.removed().isEmpty()) {
+            concerns.add(Concern.beforeRaising(
+                    ("The program %s has removed these components. From version 6, each saved value goes when its record is"
+                                    + " next saved. `vatline export` shows those that are left:%n%s")
+                            .formatted(program, lines(history.removed())),
+                    "if nobody needs them",
+                    Claim.REMOVED,
+                    program));
+        }
+        List<String> changed = new ArrayList<>(past.changedComponents());
+        changed.addAll(past.isNewestChecked() ? List.of() : history.namesInSeveralForms());
+        if (!changed.isEmpty()) {
+            concerns.add(Concern.beforeRaising(
+                    ("A @Migration of the program %s may change the values of these components, and keeps their names."
+                                    + " The web can be shown an old value under such a name. Add a form that renames them:%n%s")
+                            .formatted(program, lines(changed)),
+                    "if each means the same in every form",
+                    Claim.NAMES,
+                    program));
+        }
+    }
+
+    private void checkRollback(StoredPrograms host, String program, String running, Schema history) {
+        if (!history.isComplete()) {
+            return;
+        }
+        Schema version = schemaOf(host, running);
+        List<String> parts = new ArrayList<>(new ComponentHistory(history).lackedBy(version));
+        parts.addAll(new ComponentHistory(history).removedAfter(version));
+        if (!parts.isEmpty()) {
+            concerns.add(Concern.beforeInstalling(
+                    ("The program %s is rolled back across a change of these saved records' parts, so this release will park"
+                                    + " its turns. Go forward first, with `vatline rollback %<s --to VERSION` or an upgrade:%n%s")
+                            .formatted(program, lines(parts))));
+        }
+    }
+
+    /** It has no parts if the jar is dropped, refused or trusted. */
+    private static Schema schemaOf(StoredPrograms host, String digest) {
         HostSettings.standardize();
         try {
-            return programs.jar(digest)
-                    .filter(_ -> !Jar.isTrusted(digest))
+            return isolatedJar(host, digest)
                     .map(jar -> Schema.of(jar, LoadedProgram.load(jar).durableTypes()))
                     .orElseGet(Schema::empty);
         } catch (ProgramRefused _) {
             return Schema.empty();
+        }
+    }
+
+    private static Optional<byte[]> isolatedJar(StoredPrograms host, String digest) {
+        return Jar.isTrusted(digest) ? Optional.empty() : host.jar(digest);
+    }
+
+    private void checkJar(StoredPrograms host, String program, String digest) {
+        if (seen.add(List.of(program, digest))) {
+            isolatedJar(host, digest).ifPresent(jar -> judge(program, jar));
         }
     }
 
@@ -81,14 +162,18 @@ final class ProgramsCheck {
             var _ = LoadedProgram.load(jar).requireStillFit(() -> jar);
             List<String> ranges = RangeCalls.in(jar);
             if (!ranges.isEmpty()) {
-                notes.add(
+                concerns.add(Concern.note(
                         ("The program %s makes ranges or reversed views of sets or maps. A turn that saves one in a field"
                                         + " or a row will fail, so save a copy, such as new TreeMap<>(range):%n%s")
-                                .formatted(program, String.join("\n", ranges)));
+                                .formatted(program, lines(ranges))));
             }
         } catch (ProgramRefused why) {
-            notes.add("The program %s will not run, so its vats will wait for an upgrade:%n%s"
-                    .formatted(program, why.getMessage()));
+            concerns.add(Concern.note("The program %s will not run, so its vats will wait for an upgrade:%n%s"
+                    .formatted(program, why.getMessage())));
         }
+    }
+
+    private static String lines(Collection<String> items) {
+        return String.join("\n", items);
     }
 }

@@ -7,6 +7,7 @@ import dev.vatline.log.ReplicaStatus;
 import dev.vatline.node.migration.StoredGroup;
 import dev.vatline.node.migration.StoredPrograms;
 import dev.vatline.platform.Loop;
+import dev.vatline.runtime.host.Installation;
 import dev.vatline.values.ValueException;
 import java.util.HashSet;
 import java.util.NoSuchElementException;
@@ -112,7 +113,8 @@ public final class WarmUp {
     private void loadPrograms(Rows rows) {
         StoredPrograms stored = new StoredPrograms(kernel.apply(rows));
         try {
-            for (String digest : stored.installed().values()) {
+            for (Installation installation : stored.installed().values()) {
+                String digest = installation.current();
                 if (digests.add(digest)) {
                     warmer.programs.loadAhead(digest, () -> stored.jar(digest).orElseThrow());
                 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Where one version of a program disagrees with its history about the components and forms of saved records.
@@ -55,6 +56,22 @@ public record ComponentHistory(Schema history) {
     /** The saved components that were removed from records which are still read. */
     public List<String> removed() {
         return savedPaths((path, part) -> isRemovedAlone(path) && !isRemoved(part.parent()));
+    }
+
+    /** The components of records' later forms that have the name of one in an earlier form. */
+    public List<String> namesInSeveralForms() {
+        return history.parts().entrySet().stream()
+                .filter(each -> each.getValue().role() == Role.COMPONENT && !isRemoved(each.getKey()))
+                .filter(each -> {
+                    String form = each.getValue().parent();
+                    String name = each.getKey().substring(form.length());
+                    String record =
+                            history.parts().getOrDefault(form, each.getValue()).parent();
+                    return IntStream.range(1, history.numberOf(form))
+                            .anyMatch(earlier -> history.parts().containsKey(Schema.formPath(record, earlier) + name));
+                })
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Whether saved records may have a value under this name that has not been kept up. */

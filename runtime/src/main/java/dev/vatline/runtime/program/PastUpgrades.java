@@ -1,34 +1,87 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.program.Schema.Mark;
+import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * A program's stored versions, as if this release had checked each.
  *
- * @param unsetFields the fields and tables that old objects may have got with zero or nothing in them
+ * @param unsetFields the fields and tables that old objects may have got with zero or nothing in them, and that no later
+ *     migration sets
+ * @param changedComponents those of earlier forms whose names the newest version keeps, and whose values it may change
+ * @param isNewestChecked false if the newest version could not be loaded
  */
-public record PastUpgrades(Schema saved, Set<String> unsetFields) {
-    /** Of jars in the order of their versions. One that this release refuses is left out. */
-    public static PastUpgrades of(List<byte[]> jars) {
+public record PastUpgrades(
+        Schema saved, Set<String> unsetFields, Set<String> changedComponents, boolean isNewestChecked) {
+    /**
+     * Of jars in the order of their versions. One that is absent, or that this release refuses, is left out.
+     *
+     * @param history as the cluster noted it, which also knows the versions that were dropped
+     */
+    public static PastUpgrades of(List<Optional<byte[]>> jars, Schema history) {
         Schema saved = Schema.empty();
         Conduct last = Conduct.UNKNOWN;
         Set<String> unset = new TreeSet<>();
-        for (byte[] jar : jars) {
+        boolean isChecked = false;
+        for (Optional<byte[]> jar : jars) {
+            isChecked = false;
             try {
-                Collection<ObjectType> types = LoadedProgram.load(jar).durableTypes();
-                Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types));
-                Conduct conduct = Conduct.of(jar, types);
-                unset.addAll(ConductCheck.unsetFields(upgrade, last, conduct));
-                saved = upgrade.merged();
-                last = conduct;
+                if (jar.isPresent()) {
+                    Collection<ObjectType> types = LoadedProgram.load(jar.get()).durableTypes();
+                    Upgrade upgrade = new Upgrade(saved, Schema.of(jar.get(), types));
+                    Conduct conduct = Conduct.of(jar.get(), types);
+                    Conduct earlier = last;
+                    unset.removeIf(field -> isAnswered(field, upgrade, earlier, conduct));
+                    unset.addAll(
+                            saved.parts().isEmpty()
+                                    ? addedUnseen(conduct, history)
+                                    : ConductCheck.unsetFields(upgrade, last, conduct));
+                    saved = upgrade.merged();
+                    last = conduct;
+                    isChecked = true;
+                }
             } catch (ProgramRefused _) {
                 // The next one is compared with the one before it.
             }
         }
-        return new PastUpgrades(saved, unset);
+        return new PastUpgrades(saved, unset, isChecked ? last.changedComponents.keySet() : Set.of(), isChecked);
+    }
+
+    /** The fields that the oldest stored version's constructors set, and that some version before it lacked. */
+    private static Set<String> addedUnseen(Conduct oldest, Schema history) {
+        Set<String> fields = new TreeSet<>();
+        oldest.classes.forEach((type, conduct) -> conduct.constructed().forEach(field -> {
+            Part part = history.parts()
+                    .get(Schema.formPath(type, conduct.migrations().size() + 1) + field);
+            if (part != null && part.is(Mark.LATE)) {
+                fields.add(type + field);
+            }
+        }));
+        return fields;
+    }
+
+    /** Whether a version no longer has a field, or has a new form, and sets the field in each migration to that. */
+    private static boolean isAnswered(String subject, Upgrade upgrade, Conduct before, Conduct after) {
+        String type = subject.substring(0, subject.lastIndexOf('.'));
+        String field = subject.substring(type.length());
+        Conduct.OfClass next = after.classes.get(type);
+        Conduct.OfClass last = before.classes.get(type);
+        if (next == null || last == null) {
+            return next == null;
+        }
+        String present = Schema.formPath(type, next.migrations().size() + 1);
+        boolean isKept = upgrade.next().parts().containsKey(present + field)
+                || upgrade.next().parts().containsKey(type + field + "{}");
+        return !isKept
+                || (next.migrations().size() > last.migrations().size()
+                        && next.migrations().stream()
+                                .allMatch(each -> each.given().contains(field)
+                                        || each.given().contains(field + "{}")));
     }
 }

@@ -26,7 +26,13 @@ public record Vouches(List<String> words) {
         /** A jar can read all that a program's lost versions saved. */
         HISTORY,
         /** No answer depends on what a static field holds, or on what a library's method sets. */
-        CACHE;
+        CACHE,
+        /** Nobody needs the values of a program's removed components. This and the next two answer a raise of the cluster's version. */
+        REMOVED,
+        /** Each name in a program's records means the same in all their forms. */
+        NAMES,
+        /** The steps of a vat's old waits for cuts may run now. */
+        CUT;
 
         /** The option that says it. */
         public String option(String subject) {
@@ -34,7 +40,7 @@ public record Vouches(List<String> words) {
         }
 
         /** A shell would take a nested class's name for a variable. */
-        private String word(String subject) {
+        public String word(String subject) {
             return name().toLowerCase(Locale.ROOT) + ":" + subject.replace('$', '.');
         }
     }

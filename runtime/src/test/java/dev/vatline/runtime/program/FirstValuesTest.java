@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.runtime.Jars;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
 class FirstValuesTest {
@@ -470,17 +470,6 @@ class FirstValuesTest {
                 .contains("n is new, and the constructor sets");
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void whatAnEarlierReleaseLetAMigrationLeaveUnsetIsNotTakenForZero() {
-        app.force(source(
-                "int early; long n; A(long given) { n = given; }"
-                        + MIGRATION.replace("old) {}", "old) { if (early > 0) n = 7; }"),
-                "",
-                "n"));
-        assertThat(app.run("")).isNotEqualTo("0");
-    }
-
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             if (early > 0) n = 7;  | app.A.n app.A.t
@@ -489,11 +478,12 @@ class FirstValuesTest {
     void whatAnEarlierReleaseLetAMigrationLeaveUnsetIsNamed(String body, String named) {
         String members = "long n; Table<Long, Long> t = table(); A(long given) { n = given; t.put(1L, 5L); }"
                 + MIGRATION.replace("old) {}", "old) { " + body + " }");
-        List<byte[]> jars = Stream.of("", members, members + " int unrelated;")
-                .map(each -> Jars.compile(source("int early; " + each, "", "0")))
+        List<Optional<byte[]>> jars = Stream.of("", members, members + " int unrelated;")
+                .map(each -> Optional.of(Jars.compile(source("int early; " + each, "", "0"))))
                 .toList();
 
-        assertThat(String.join(" ", PastUpgrades.of(jars).unsetFields())).isEqualTo(named);
+        assertThat(String.join(" ", PastUpgrades.of(jars, Schema.empty()).unsetFields()))
+                .isEqualTo(named);
     }
 
     private List<String> vouch(String members) {

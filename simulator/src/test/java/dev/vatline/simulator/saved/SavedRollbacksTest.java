@@ -1,6 +1,7 @@
 package dev.vatline.simulator.saved;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
@@ -8,14 +9,16 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.migration.FolderCheck;
+import dev.vatline.node.migration.RaiseConditions;
+import dev.vatline.simulator.programs.SourceJars;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +90,42 @@ class SavedRollbacksTest {
         }
     }
 
+    @Test
+    void aProgramThatWentBackAcrossAComponentIsParkedUntilItGoesForward() throws IOException {
+        SavedFolders.copy("format-5-rolled-back-component", data);
+        try (var cluster = SavedCluster.loneWithoutClassPath(data, READ);
+                Client client = cluster.client(options -> options)) {
+            Promise<String> added = client.lookup("vat", Books.class).add(100);
+            cluster.settle();
+            assertThat(cluster.total(Census::parkedTurns)).isEqualTo(1);
+            assertThat(new RaiseConditions(cluster.probe(), Versions.V5).stopsInstalling())
+                    .isTrue();
+
+            client.await(client.frontDesk().rollBack("books", Optional.of(2)));
+
+            assertThat(client.await(added)).isEqualTo("111 in call 2, from Optional[1]");
+            assertThat(new RaiseConditions(cluster.probe(), Versions.V5).describe())
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void theCheckOfAFolderFailsOnlyForAProgramThatWentBackAcrossAComponent() throws IOException {
+        SavedFolders.copy("format-5-rolled-back", builds);
+        SavedFolders.copy("format-5-rolled-back-component", data);
+        var before = SavedFolders.contents(data);
+        Charter founding;
+        try (var cluster = SavedCluster.loneWithoutClassPath(builds, READ)) {
+            founding = cluster.charters().findFirst().orElseThrow();
+        }
+
+        assertThat(FolderCheck.beforeInstalling(builds, founding)).isEmpty();
+        assertThat(FolderCheck.require(data, founding)).isEmpty();
+        assertThatThrownBy(() -> FolderCheck.beforeInstalling(data, founding))
+                .hasMessageContainingAll("program books is rolled back", "accounts{}.value.firstCents", "--to VERSION");
+        assertThat(SavedFolders.contents(data)).isEqualTo(before);
+    }
+
     void rollBack(Path folder, boolean addsComponent) throws IOException {
         try (var cluster = SavedCluster.loneWithoutClassPath(folder, WRITTEN);
                 Client client = cluster.client(options -> options)) {
@@ -107,25 +146,7 @@ class SavedRollbacksTest {
         return client.await(client.lookup("vat", Books.class).add(cents));
     }
 
-    private byte[] jar(String source) throws IOException {
-        Path home = Files.createTempDirectory(builds, "version");
-        Path file = Files.writeString(home.resolve("Vat.java"), source);
-        Path jar = home.resolve("app.jar");
-        run(
-                "javac",
-                "-proc:none",
-                "-parameters",
-                "-cp",
-                System.getProperty("java.class.path"),
-                "-d",
-                home.toString(),
-                file.toString());
-        run("jar", "cf", jar.toString(), "-C", home.toString(), "app");
-        return Files.readAllBytes(jar);
-    }
-
-    private static void run(String tool, String... words) {
-        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, words))
-                .isZero();
+    private byte[] jar(String source) {
+        return SourceJars.compile(source, builds);
     }
 }

@@ -1,0 +1,178 @@
+package dev.vatline.simulator.programs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.base.Versions;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.migration.RaiseConditions;
+import dev.vatline.simulator.World;
+import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The raise to version 6 waits for what earlier upgrades have left open. A vouch at an upgrade stands for a release that asked for none. */
+class RaiseConditionsTest {
+    private static final String SET_BY_CONSTRUCTOR = "long limit; Vat(long given) { limit = given; } record None() {}";
+    private static final String MIGRATION = "@Migration(from = %1$d) void from%1$d(None old) { %2$s }";
+    private static final String MONEY = """
+            Money sum; record Old(long amount) {}
+            record Money(long %s) { @Migration(from = 1) static Money of(Old old) { return new Money(old.amount() * 100); } %s }""";
+
+    private final World world =
+            World.plan().regions("east").clusterVersion(Versions.V5).start();
+    private final Client client = world.client("east");
+
+    @TempDir
+    Path builds;
+
+    @Test
+    void soundUpgradesLeaveNothingToAnswer() {
+        release("record Pay(long cents) {} Pay last;", Intent.DEPLOY);
+        release("record Pay(long cents, long fee) {} Pay last; long limit = 5;", Intent.UPGRADE);
+
+        assertThat(conditions().describe()).isEmpty();
+        assertRaisedWith();
+    }
+
+    @Test
+    void aFieldThatMayBeUnsetHoldsTheRaiseUntilAMigrationSetsIt() {
+        release("", Intent.DEPLOY);
+        release(SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, ""), Intent.UPGRADE, "empty:app.Vat.limit");
+        assertHeldBy("app.Vat.limit", "empty:books");
+
+        release(
+                SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, "limit = 5;") + MIGRATION.formatted(2, "limit = 5;"),
+                Intent.UPGRADE);
+        assertRaisedWith();
+    }
+
+    @Test
+    void aFieldThatADroppedVersionLackedHoldsTheRaise() {
+        release("", Intent.DEPLOY);
+        String filled = "Optional<Long> limit; Vat() { limit = Optional.of(7L); }";
+        release(filled, Intent.UPGRADE, "empty:app.Vat.limit");
+        release(filled + " int other;", Intent.UPGRADE);
+        client.await(client.frontDesk().prune("books", 1));
+
+        assertHeldBy("app.Vat.limit", "empty:books");
+        assertRaisedWith("empty:books");
+    }
+
+    @Test
+    void aTrustedProgramThatWasUpgradedNeedsAVouch() {
+        release("", Intent.DEPLOY, DeployOptions.NONE.trusted(true));
+        assertThat(conditions().describe()).isEmpty();
+        release("int other;", Intent.UPGRADE, DeployOptions.NONE.trusted(true));
+
+        assertHeldBy("trusted version", "empty:books");
+        assertRaisedWith("empty:books");
+    }
+
+    @Test
+    void aRemovedComponentNeedsAVouch() {
+        release("record Pay(long cents, long fee) {} Pay last;", Intent.DEPLOY);
+        release("record Pay(long cents) {} Pay last;", Intent.UPGRADE_WITH_REMOVALS);
+
+        assertHeldBy("app.Vat.last.fee", "removed:books");
+        assertThat(conditions().unanswered(List.of("removed:other", "empty:books")))
+                .hasSize(1);
+        assertRaisedWith("removed:books");
+    }
+
+    @Test
+    void aNameThatChangedItsMeaningHoldsTheRaiseUntilAFormRenamesIt() {
+        release("Money sum; record Money(long amount) {}", Intent.DEPLOY);
+        release(MONEY.formatted("amount", ""), Intent.UPGRADE, "record:app.Vat.sum", "record:app.Vat.sum.amount");
+        assertHeldBy("app.Vat.sum.amount", "names:books");
+
+        release(
+                MONEY.formatted(
+                        "cents",
+                        "@Migration(from = 2) static Money ofCents(Old old) { return new Money(old.amount()); }"),
+                Intent.UPGRADE);
+        assertRaisedWith();
+    }
+
+    @Test
+    void aTrustedProgramsFormsAreJudgedByTheirNamesAlone() {
+        DeployOptions trusted = DeployOptions.NONE.trusted(true);
+        release("Money sum; record Money(long amount) {}", Intent.DEPLOY, trusted);
+        release(
+                MONEY.formatted("amount", ""),
+                Intent.UPGRADE,
+                trusted.vouching(List.of("record:app.Vat.sum", "record:app.Vat.sum.amount")));
+
+        assertThat(conditions().unanswered(List.of("empty:books")))
+                .singleElement()
+                .asString()
+                .contains("app.Vat.sum#2.amount", "--vouch names:books");
+    }
+
+    @Test
+    void aKernelThatDoesNotAnswerHoldsTheRaise() {
+        world.nodes().subList(1, 3).forEach(node -> node.crash());
+
+        assertThat(conditions().unanswered(List.of()))
+                .singleElement()
+                .asString()
+                .contains("do not answer");
+    }
+
+    @Test
+    void aRaiseFromTheLastReleasesCommandIsRefused() {
+        assertThat(amend(new Amendment.Raise(Versions.V6, Optional.empty())).reason())
+                .contains("only the new release's `vatline cluster-version`");
+    }
+
+    @Test
+    void aRollbackCannotParkBeforeTheRaise() {
+        release("record Pay(long cents) {} Pay last;", Intent.DEPLOY);
+        release("record Pay(long cents, long fee) {} Pay last;", Intent.UPGRADE);
+
+        assertThatThrownBy(() -> world.rollBack("books"))
+                .hasMessageContaining("--park, once the cluster is at version 6");
+        assertThatThrownBy(() -> world.rollBackParking("books")).hasMessageContaining("needs cluster version 6");
+        assertRaisedWith();
+        assertThat(world.rollBackParking("books").version()).isEqualTo(1);
+    }
+
+    private void assertHeldBy(String subject, String vouch) {
+        assertThatThrownBy(() -> conditions().meet(Versions.V6, List.of()))
+                .hasMessageContainingAll("program books", subject, "--vouch " + vouch);
+    }
+
+    private void assertRaisedWith(String... vouches) {
+        assertThat(amend(conditions().meet(Versions.V6, List.of(vouches)))).isEqualTo(new AdminReply.Done());
+        world.settle();
+        assertThat(world.kernel(0).version()).isEqualTo(Versions.V6);
+    }
+
+    private RaiseConditions conditions() {
+        return new RaiseConditions(new Probe(world.operator("east"), world::await, (_, _) -> {}), Versions.V5);
+    }
+
+    private AdminReply amend(Amendment amendment) {
+        return world.await(world.operator("east").ask(new AdminRequest.Amend(amendment)));
+    }
+
+    private void release(String members, Intent intent, String... vouches) {
+        release(members, intent, DeployOptions.NONE.vouching(List.of(vouches)));
+    }
+
+    private void release(String members, Intent intent, DeployOptions options) {
+        String source =
+                "package app; import dev.vatline.api.*; import java.util.*; class Vat extends Durable<Void> { %s }"
+                        .formatted(members);
+        client.await(client.frontDesk()
+                .deployWith("books", SourceJars.compile(source, builds), intent, Optional.empty(), options));
+    }
+}
