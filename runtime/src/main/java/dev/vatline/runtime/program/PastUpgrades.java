@@ -53,16 +53,25 @@ public record PastUpgrades(
         return new PastUpgrades(saved, unset, isChecked ? last.changedComponents.keySet() : Set.of(), isChecked);
     }
 
-    /** The fields that the oldest stored version's constructors set, and that some version before it lacked. */
+    /** The fields that the oldest stored version's constructors set, that some version before it lacked, and that no migration sets. */
     private static Set<String> addedUnseen(Conduct oldest, Schema history) {
         Set<String> fields = new TreeSet<>();
-        oldest.classes.forEach((type, conduct) -> conduct.constructed().forEach(field -> {
-            Part part = history.parts()
-                    .get(Schema.formPath(type, conduct.migrations().size() + 1) + field);
-            if (part != null && part.is(Mark.LATE)) {
-                fields.add(type + field);
+        oldest.classes.forEach((type, conduct) -> {
+            for (int form = 1; form <= conduct.migrations().size() + 1; form++) {
+                String path = Schema.formPath(type, form);
+                for (String field : conduct.constructed()) {
+                    Part part = history.parts().get(path + field);
+                    boolean isGiven = form <= conduct.migrations().size()
+                            && conduct.migrations().get(form - 1).given().contains(field);
+                    if (history.parts().containsKey(path)
+                            && !field.endsWith("{}")
+                            && !isGiven
+                            && (part == null || part.is(Mark.LATE))) {
+                        fields.add(type + field);
+                    }
+                }
             }
-        }));
+        });
         return fields;
     }
 

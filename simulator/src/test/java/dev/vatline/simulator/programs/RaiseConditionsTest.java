@@ -50,7 +50,8 @@ class RaiseConditionsTest {
         assertHeldBy("app.Vat.limit", "empty:books");
 
         release(
-                SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, "limit = 5;") + MIGRATION.formatted(2, "limit = 5;"),
+                SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, "limit = 5;")
+                        + " record Had(long limit) {} @Migration(from = 2) void mend(Had old) { limit = Math.max(old.limit(), 5); }",
                 Intent.UPGRADE);
         assertRaisedWith();
     }
@@ -58,7 +59,7 @@ class RaiseConditionsTest {
     @Test
     void aFieldThatADroppedVersionLackedHoldsTheRaise() {
         release("", Intent.DEPLOY);
-        String filled = "Optional<Long> limit; Vat() { limit = Optional.of(7L); }";
+        String filled = SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, "");
         release(filled, Intent.UPGRADE, "empty:app.Vat.limit");
         release(filled + " int other;", Intent.UPGRADE);
         client.await(client.frontDesk().prune("books", 1));
