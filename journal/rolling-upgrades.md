@@ -2,7 +2,7 @@
 
 **The problem.** One upgraded node in a cluster of the second release was refused: "the protocol's versions differ: 2 and 5". So were clients, both ways. Every node and every participant had to stop at once, and the only way back was a restore.
 
-**The decision.** One number in the map covers every packet and stored format. A release has a range of them, `Versions.OF_RELEASE`. A node reads all of its range, and writes only the cluster's version.
+**The decision.** One number in the map covers every packet and stored format. A release has a range of them, `Versions.OF_RELEASE`. A node reads all of its range, and writes only the cluster's version. [Ending a version](ending-version-four.md) deletes its writers, and keeps its readers.
 
 | Question | Option | Verdict |
 |---|---|---|
@@ -23,7 +23,7 @@ Founding straight at it was not chosen: nodes make the first map by themselves, 
 
 ## Adding a version
 
-The made-up next release, `audit/next-release/version-6.patch`, does each of these.
+The made-up next release, `audit/next-release/version-7.patch`, does each of these.
 
 1. Make `Versions.OF_RELEASE` the last release's newest and the new one.
 2. Give each new form a new tag, and always read both. Write it only from the new version on. That is `Store.version()` in a kernel, the connection's for a client, and otherwise the map's.
@@ -32,6 +32,8 @@ The made-up next release, `audit/next-release/version-6.patch`, does each of the
 4. For a table's rows, add `Migration.rewriting` to `Migrations.whileServing`. If moving vats carry them, also rewrite them as they arrive.
 5. The release that drops the old reader puts a migration with a copy of it in the same place of `Migrations.ofKernels`. Backups and unfinished kernels need that.
 6. A new table of a host or a service is safe beside the last release, which ignores it. But that release also removes none of its rows.
+7. A kernel's header counts its spaces, and the last release refuses a longer one. So a new `Space` stays empty until its version.
+8. Save folders and a backup that the last release wrote at its newest version, as [was done](ending-version-four.md#saved-data) for 0.5.0.
 
 The hellos, the refusals, the fetching of the map and its first two fields never change.
 

@@ -12,9 +12,7 @@ final class Previews {
     private long lastShown;
 
     void add(ToClient.Preview preview) {
-        if (ToClient.Preview.canCarry(preview.told())) {
-            early.add(preview);
-        }
+        early.add(preview);
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.vatline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.ToClient;
@@ -13,16 +12,6 @@ class PreviewsTest {
     private static final Event.Told SECOND = new Event.Told(11, Outcome.Data.NOTHING, 0, false);
 
     private final Previews previews = new Previews();
-
-    @Test
-    void aReferenceThatAnEarlierNodePreviewsAwaitsItsEventAndIsNotOvertaken() {
-        Outcome object = new Outcome.Reference(Names.of(1, 1000, Names.Kind.OBJECT));
-        previews.add(new ToClient.Preview(5, new Event.Told(FIRST.promise(), object, 0, false)));
-        previews.add(new ToClient.Preview(6, SECOND));
-
-        assertThat(previews.next(4, _ -> false)).isNull();
-        assertThat(previews.next(5, _ -> false)).isEqualTo(SECOND);
-    }
 
     @Test
     void aPreviewOvertakesNoEventThatIsWithheld() {

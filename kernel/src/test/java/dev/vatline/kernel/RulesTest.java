@@ -194,15 +194,8 @@ class RulesTest {
         assertThat(script.seen).isEmpty();
     }
 
-    /** A client of 0.4.0 hashes the dates after a promise's value, which are new on each attempt. */
     @Test
-    void anEarlierClientsRetryWithAPromisedValueIsNotCalledAnother() {
-        long reply = client.call(bob, MESSAGE);
-        client.await(reply);
-
-        assertThat(once("promised", 1, reply)).isNull();
-        assertThat(once("promised", 2, reply).certainty()).isEqualTo(Outcome.Certainty.UNKNOWN);
-        assertThat(once("promised", 1, reply)).isNull();
+    void anotherRequestUnderAUsedKeyIsRefusedAsNotRun() {
         assertThat(once("plain", 1, ann)).isNull();
         assertThat(once("plain", 2, bob).certainty()).isEqualTo(Outcome.Certainty.NOT_RUN);
     }

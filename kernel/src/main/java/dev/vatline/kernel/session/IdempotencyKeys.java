@@ -188,15 +188,13 @@ public final class IdempotencyKeys {
     }
 
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
-    Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, SavedKey first, List<Act> acts) {
+    Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, SavedKey first) {
         if (!first.isWaiting()) {
             begin(session.id, SessionRows.key(SessionRows.ONCE, once.key()), first);
         }
         Fingerprint.Match match = first.compare(once.fingerprint(), first.incarnation() == session.incarnation);
         if (match != Fingerprint.Match.SAME) {
-            return match == Fingerprint.Match.OTHER && !mayCountDates(session.id, once.fingerprint(), acts)
-                    ? REUSED
-                    : MAYBE_REUSED;
+            return match == Fingerprint.Match.OTHER ? REUSED : MAYBE_REUSED;
         }
         share(session, once, first);
         return null;
@@ -221,23 +219,6 @@ public final class IdempotencyKeys {
             sending.makeAlias(session.id, once.result(), first.promise());
             sending.settleIfGrown(session.id, once.result(), first.promise());
         }
-    }
-
-    /** A client of 0.4.0 hashes the dates after a promise's value too, and calls that exact. */
-    private boolean mayCountDates(long session, Fingerprint fingerprint, List<Act> acts) {
-        return fingerprint.details() == null
-                && !fingerprint.hasOnlyShapes()
-                && acts.stream()
-                        .flatMapToLong(act -> Arrays.stream(passedBy(act)))
-                        .anyMatch(name -> clists.outcome(session, name) instanceof Outcome.Data);
-    }
-
-    private static long[] passedBy(Act act) {
-        return switch (act) {
-            case Act.Send send -> send.message().references();
-            case Act.Resolve resolve -> resolve.outcome().references();
-            default -> Value.EMPTY.references();
-        };
     }
 
     /** Before 0.4.0 a holder's rights could narrow. A failure gives nothing away. */

@@ -54,7 +54,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         FIRST_VALUE,
         /** What a method returns or a resolver is given, or anything inside that. */
         RESULT,
-        /** A step or a call that a constructor starts. Its type says which. */
+        /** Work that a constructor starts, which only 0.4.0 compared. Stored schemas still list it. */
         WORK
     }
 

@@ -111,7 +111,6 @@ final class SchemaBuilder {
         if (type.steps() != null) {
             addMethods(Role.STEP, name, type.steps());
         }
-        addWork(type);
     }
 
     /** Whether an object that was saved without a field or a table could not be given its first value. */
@@ -125,13 +124,6 @@ final class SchemaBuilder {
         return field -> type.needsConstructor(field)
                 || filled.contains(field)
                 || (field.getType() != Optional.class && setByOthers.contains(field.getName()));
-    }
-
-    /** For a node of cluster version 4, which would take all of it for new at the next upgrade. */
-    private void addWork(ObjectType type) {
-        for (String started : new StartedWork(code, types, type.type()).namesFrom(code.constructorsOf(type.type()))) {
-            add(type.savedName() + " starts " + started, Role.WORK, type.savedName(), started);
-        }
     }
 
     private void addFields(ObjectType type, int form, Predicate<Field> needsConstructor) {

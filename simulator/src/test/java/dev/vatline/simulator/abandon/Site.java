@@ -140,11 +140,6 @@ final class Site {
         return new Site(World.plan().nodesPerRegion(1).replicas(1).start());
     }
 
-    void raiseVersion() {
-        amend(new Amendment.Raise(5));
-        world.settle();
-    }
-
     /** Only its name holds the new vat. */
     void create(String name, int kernel) {
         try (Client maker = clientOn(2)) {

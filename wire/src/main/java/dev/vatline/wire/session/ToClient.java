@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.MalformedException;
-import dev.vatline.base.Names;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 
@@ -130,16 +129,10 @@ public sealed interface ToClient {
         };
     }
 
-    /** A node of release 0.4.0 also previews objects, which a client must not show. */
     private static Event.Told readPreviewed(Decoder in) {
-        if (Event.read(in) instanceof Event.Told told
-                && (Preview.canCarry(told)
-                        || (told.following() == 0
-                                && !told.isThroughOthers()
-                                && told.outcome() instanceof Outcome.Reference(long name)
-                                && Names.kind(name) == Names.Kind.OBJECT))) {
+        if (Event.read(in) instanceof Event.Told told && Preview.canCarry(told)) {
             return told;
         }
-        throw new MalformedException("only a plain value or an object can be previewed");
+        throw new MalformedException("only a plain value can be previewed");
     }
 }
