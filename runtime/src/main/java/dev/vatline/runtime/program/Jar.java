@@ -42,7 +42,7 @@ public final class Jar {
     /** It must fit in one message, also on a node with a small heap. */
     public static final int MAX_BYTES = 7 << 20;
 
-    private static final int MAX_UNPACKED_BYTES = 32 << 20;
+    static final int MAX_UNPACKED_BYTES = 32 << 20;
     private static final int MAX_HIERARCHY_DEPTH = 100;
     private static final String DURABLE = Durable.class.getName().replace('.', '/');
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<:(]+)[;<]");
@@ -66,9 +66,7 @@ public final class Jar {
     Jar(byte[] stored) {
         isTrusted = isTrusted(stored);
         byte[] jar = unmarked(stored);
-        if (jar.length > MAX_BYTES) {
-            throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
-        }
+        requireSmallEnough(jar);
         unpack(jar, false);
         if (isTrusted) {
             // It can find by name the classes that it does not mention.
@@ -78,16 +76,32 @@ public final class Jar {
     }
 
     /** A deployer's jar as the cluster keeps it. Only the deployer's word makes it trusted, and nothing in the file. */
-    public static byte[] toStore(byte[] jar, boolean isTrusted) {
-        if (isTrusted(jar)) {
+    public static byte[] toStore(byte[] file, boolean isTrusted) {
+        if (isTrusted(file)) {
             throw new ProgramRefused("the file is not a jar");
         }
+        requireSmallEnough(file);
+        byte[] jar = Repacking.inOrder(file);
         return isTrusted
                 ? ByteBuffer.allocate(TRUST_MARK.length + jar.length)
                         .put(TRUST_MARK)
                         .put(jar)
                         .array()
                 : jar;
+    }
+
+    private static void requireSmallEnough(byte[] jar) {
+        if (jar.length > MAX_BYTES) {
+            throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
+        }
+    }
+
+    static ProgramRefused unpacksToTooMuch() {
+        return new ProgramRefused("the jar unpacks to more than " + (MAX_UNPACKED_BYTES >> 20) + " MiB");
+    }
+
+    static boolean isLibrary(String file) {
+        return LIBRARY.matcher(file).matches();
     }
 
     /** Whether the stored jar with this digest is trusted. */
@@ -229,7 +243,7 @@ public final class Jar {
                 byte[] bytes = in.readNBytes(room + 1);
                 room -= bytes.length;
                 if (room < 0) {
-                    throw new ProgramRefused("the jar unpacks to more than " + (MAX_UNPACKED_BYTES >> 20) + " MiB");
+                    throw unpacksToTooMuch();
                 }
                 add(entry.getName(), bytes, isLibrary);
             }
@@ -239,7 +253,7 @@ public final class Jar {
     }
 
     private void add(String file, byte[] bytes, boolean isOfLibrary) {
-        if (!isOfLibrary && LIBRARY.matcher(file).matches()) {
+        if (!isOfLibrary && isLibrary(file)) {
             unpack(bytes, true);
         } else if (!file.endsWith(".class")) {
             libraries.addResource(file, bytes);

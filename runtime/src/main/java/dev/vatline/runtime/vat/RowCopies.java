@@ -107,7 +107,7 @@ final class RowCopies {
     /**
      * A null value is a removal. The turn is charged for noting each copy, but not for comparing them, which keeps about as much again.
      *
-     * @param updated the copy that {@code update} gave to the function whose result is put
+     * @param updated the copy that {@link RowTable#update} gave to the function whose result is put
      */
     void put(RowTable<?, ?> table, byte[] key, @Nullable Object value, @Nullable Object updated) {
         Row row = row(table, key);

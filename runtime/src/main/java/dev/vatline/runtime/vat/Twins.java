@@ -108,7 +108,7 @@ final class Twins {
     /**
      * Notes a put, or a removal.
      *
-     * @param updated the copy that {@code update} gave to the function whose result is put
+     * @param updated the copy that {@link RowTable#update} gave to the function whose result is put
      */
     void put(Contents put, @Nullable Object updated) {
         replaced.addAll(places);

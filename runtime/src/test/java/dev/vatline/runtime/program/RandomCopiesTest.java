@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class RandomCopiesTest {
     private static final String PROGRAM = """
-            record Acct(List<Long> holds) { %s } Table<Long, Acct> t = table();
+            Table<Long, Acct> t = table();
             static Acct first() { var all = new ArrayList<Long>(); for (long n = 0; n < 40; n++) all.add(n); return new Acct(all); }
             static Acct copy(Acct old) { return new Acct(new ArrayList<>(old.holds())); }
             static void play(String script, Supplier<Acct> get, Consumer<Acct> put, Function<UnaryOperator<Acct>, Acct> update) {
@@ -200,6 +200,6 @@ class RandomCopiesTest {
     }
 
     private static Versions program(String constructor) {
-        return new Versions(source(PROGRAM.formatted(constructor), "", "go(what)"));
+        return new Versions(source("record Acct(List<Long> holds) { " + constructor + " }" + PROGRAM, "", "go(what)"));
     }
 }
