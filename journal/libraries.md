@@ -68,8 +68,7 @@ These verdicts are model-labelled, and the libraries' sources were not read. Tim
 | Commons Math 3.6 | 1,301 | 69 | 14 | The genetic algorithm's generator, `BigReal`'s setters |
 | Commons Codec, Collections, CSV, IO, Text and Validator | About 1,460 | About 130 | 2 to 8 each | `Soundex.setMaxLength`, `updateTLDOverride`, `setValidator` |
 
-The rest were lookup tables, lazy hash codes, buffers and caches. A list of some 800 fields would be out of date with each library's next release, so `ReviewedLibraries` lists packages and their setters instead.
-Listed libraries' classes are not initialized by the check, so they cost it nothing.
+The rest were lookup tables, lazy hash codes, buffers and caches. `ReviewedLibraries` lists the setters, and `reviewed-fields.txt` the fields.
 
 That missed objects that a library hands out, such as the map from `ToStringStyle.getRegistry()`. A second pass read every public static field and called every public static method without parameters twice.
 It listed each shared array, collection that took an item, and object with a setter. Those that can really change, and are not Kotlin's internals, are now refused like setters.
@@ -80,11 +79,21 @@ A first version took a field for changed when a subclass had a constant of the s
 
 ### Later releases of listed libraries
 
-Tying the list to reviewed versions was rejected: any other Guava would get some 200 findings. So `UnreviewedState` looks only for what is no cache, along direct calls from the program:
-a static field that outside code assigns, one that a static `void` method with parameters assigns, and one that is added to.
+At first whole packages were trusted, and a search for counters and setters looked for what a later release had added. It missed state in an array, a collection or another object.
 
-Over 100 jars of the listed libraries, from Guava 16 to 33.8, were searched for assignments to static fields outside initializers. CSV and Validator were not among them. There were 25 fields: those of the known setters, and caches in five classes, which have none of those shapes.
-State inside an array, a collection or another object is still not noticed, nor a setter of another shape, since a cache looks the same.
+| Option | Verdict |
+|---|---|
+| Trust packages, and search for some shapes of state | Deleted. Each shape that it lacked was a hole. |
+| List only the 800 or so fields that the check objects to | Rejected. Proving the others constant would initialize all of a library at each deployment, which takes up to 22 s. |
+| **List every static field of the reviewed releases, and judge any other as an unlisted library's** | Chosen. A reviewed release has no other field, so nothing of it is initialized. A final field of an immutable type needs no entry. |
+
+The list began with the releases in the table above. Then 49 other releases and modules were judged against it: Guava from 25.1, Jackson from 2.17, Gson from 2.10, Kotlin from 1.8, and six to eight each of Commons Codec, IO and Lang.
+We had guessed that another Guava would get some 200 findings. It got at most 18, and all of them together had 50 different ones. By their names those were loggers, tables, caches and sources of random numbers, so their fields were listed too. These verdicts are model-labelled as well.
+A jar with unlisted fields took up to 10 s to judge, with every class of its library in reach and four running at once on eight cores. Others took under 1 s.
+
+The list misses only a reviewed field that a later release puts to a new use.
+
+**Changed tests.** `LibraryStateTest.soIsStateThatItKeepsInside*` passes, as a case of `aNewFieldOfAListedLibraryThatHoldsState*`, which also has the cases of `soIsItsCounterOrSetter*`.
 
 ### Kotlin
 

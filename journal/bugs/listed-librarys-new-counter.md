@@ -8,4 +8,4 @@ Found by: a reading of the journal.
 
 **Fix.** A new deployment or upgrade is [checked for counters, setters and assignments](../libraries.md#later-releases-of-listed-libraries) in them. State inside an object is still missed.
 
-**Test.** `LibraryStateTest.stateThatALaterRelease*` and `soIsItsCounterOrSetter*`.
+**Test.** `LibraryStateTest.stateThatALaterRelease*` and `aNewFieldOfAListedLibrary*`. Release 0.6.0 [lists fields instead](../libraries.md#later-releases-of-listed-libraries).

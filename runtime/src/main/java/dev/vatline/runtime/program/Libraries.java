@@ -43,10 +43,14 @@ final class Libraries {
         return bytes == null ? null : ClassFile.of().parse(bytes);
     }
 
-    Stream<ClassModel> modelsIn(String packageName) {
+    Stream<ClassModel> models(Predicate<String> isNamed) {
         return classes.entrySet().stream()
-                .filter(each -> AllowList.packageOf(each.getKey()).equals(packageName))
+                .filter(each -> isNamed.test(each.getKey()))
                 .map(each -> ClassFile.of().parse(each.getValue()));
+    }
+
+    Stream<ClassModel> modelsIn(String packageName) {
+        return models(name -> AllowList.packageOf(name).equals(packageName));
     }
 
     /** Differs between jars if a class or a resource does, apart from the program's own classes and what a build notes of itself. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +24,7 @@ final class LibraryState {
 
     private final List<Finding> findings = new ArrayList<>();
 
-    /** These stop no program that is deployed already. */
+    /** Those in the {@link ReviewedLibraries}, which stop no program that is deployed already. */
     private final List<Finding> unreviewed = new ArrayList<>();
 
     /** It runs the static initializers of every class that the program can reach, so the loader is not for turns. */
@@ -38,12 +39,40 @@ final class LibraryState {
                 .map(model -> model.thisClass().asInternalName());
         Origins origins = Origins.during(() -> Stream.concat(own.stream(), withStatics)
                 .distinct()
-                .forEach(name -> initialize(name, loader, places).forEach(classes::add)));
+                .forEach(name -> initialize(name, loader, places, findings).forEach(classes::add)));
         Statics statics = new Statics(loader, places, origins, startup);
-        findings.addAll(statics.findings(classes));
+        findings.addAll(statics.findings(classes, _ -> true));
         places.sites().forEach(site -> checkSetters(site, statics.holdsMapper(), startup));
-        UnreviewedState listed = new UnreviewedState(jar.libraries());
-        places.sites().forEach(site -> checkUnreviewed(site, listed, startup));
+        checkUnlisted(jar, loader.afresh());
+    }
+
+    /** A reviewed release of a library has no such field, so its classes are neither followed nor initialized. */
+    private void checkUnlisted(Jar jar, ProgramLoader loader) {
+        Map<String, List<String>> unlisted = new TreeMap<>();
+        jar.libraries()
+                .models(ReviewedLibraries::has)
+                .forEach(type -> unlisted.put(type.thisClass().asInternalName(), ReviewedFields.unlistedIn(type)));
+        unlisted.values().removeIf(List::isEmpty);
+        if (unlisted.isEmpty()) {
+            return;
+        }
+        Map<String, ClassModel> models = jar.reachableClasses(_ -> true);
+        unlisted.keySet().retainAll(models.keySet());
+        SourceLines places = new SourceLines(models);
+        List<Class<?>> classes = new ArrayList<>();
+        Origins origins = Origins.during(() -> unlisted.keySet()
+                .forEach(name -> initialize(name, loader, places, unreviewed).forEach(classes::add)));
+        Startup startup = new Startup(places, jar.programClasses().keySet());
+        unreviewed.addAll(new Statics(loader, places, origins, startup)
+                .findings(
+                        classes,
+                        field -> unlisted.getOrDefault(SourceLines.nameOf(field.getDeclaringClass()), List.of())
+                                .contains(field.getName())));
+    }
+
+    /** The fields that a deployed program may keep, but that its next upgrade is refused for. */
+    List<String> unreviewedFields() {
+        return unreviewed.stream().map(Finding::subject).toList();
     }
 
     List<String> problems(Vouches vouches, boolean isNew) {
@@ -53,13 +82,14 @@ final class LibraryState {
                 .toList();
     }
 
-    private Stream<Class<?>> initialize(String internalName, ProgramLoader loader, SourceLines places) {
+    private static Stream<Class<?>> initialize(
+            String internalName, ProgramLoader loader, SourceLines places, List<Finding> findings) {
         String name = internalName.replace('/', '.');
         Meter meter = Meter.current();
         meter.start(TurnBudget.DEPLOYED);
         try {
             Class<?> type = Class.forName(name, true, loader);
-            return canListFields(type, places) ? Stream.of(type) : Stream.empty();
+            return canListFields(type, places, findings) ? Stream.of(type) : Stream.empty();
         } catch (OutOfMemoryError full) {
             throw full;
         } catch (ClassNotFoundException | RuntimeException | Error error) {
@@ -78,7 +108,7 @@ final class LibraryState {
         }
     }
 
-    private boolean canListFields(Class<?> type, SourceLines places) {
+    private static boolean canListFields(Class<?> type, SourceLines places, List<Finding> findings) {
         try {
             var _ = type.getDeclaredFields();
             return true;
@@ -98,17 +128,6 @@ final class LibraryState {
                         && !(field.flags().has(AccessFlag.FINAL)
                                 && field.findAttribute(Attributes.constantValue())
                                         .isPresent()));
-    }
-
-    private void checkUnreviewed(Site site, UnreviewedState listed, Startup startup) {
-        site.members()
-                .filter(used -> ReviewedLibraries.has(used.owner().asInternalName())
-                        && !ReviewedLibraries.isSetter(used.owner().asInternalName() + "."
-                                + used.name().stringValue()))
-                .flatMap(used -> listed.changedBy(site, used).stream())
-                .filter(_ -> !startup.isOverWith(site, ""))
-                .forEach(
-                        field -> unreviewed.add(new Finding(field, site + ": this changes the static field " + field)));
     }
 
     private void checkSetters(Site site, boolean sharesMapper, Startup startup) {

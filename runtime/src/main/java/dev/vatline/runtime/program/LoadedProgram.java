@@ -114,6 +114,12 @@ public final class LoadedProgram implements MeteredCode {
         return judge(jar, Vouches.NONE, false);
     }
 
+    /** Once it has been judged: its listed libraries' fields that could hold state, and that were never reviewed. */
+    public List<String> unreviewedFields() {
+        LibraryState state = libraryState;
+        return state == null ? List.of() : state.unreviewedFields();
+    }
+
     private LoadedProgram judge(Supplier<byte[]> jar, Vouches vouches, boolean isNew) {
         ProgramRefused.throwIfAny(objections);
         if (hasLibraries && !isTrusted) {

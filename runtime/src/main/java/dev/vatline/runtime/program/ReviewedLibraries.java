@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * the lists were made.
  */
 final class ReviewedLibraries {
-    /** Their static fields hold only constants and caches, unless one of the {@link #SETTERS} is called. */
+    /** Their {@link ReviewedFields} hold only constants and caches, unless one of the {@link #SETTERS} is called. */
     private static final Pattern PACKAGES = Pattern.compile("""
             ( com/google/(common|gson|thirdparty) | com/fasterxml/jackson | tools/jackson | kotlin | org/joda/money
             | org/apache/commons/(codec|collections4|csv|io|lang3|math3|text|validator) )/.*

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,19 +59,19 @@ final class Statics {
     }
 
     List<String> problems(Collection<Class<?>> classes) {
-        return findings(classes).stream()
+        return findings(classes, _ -> true).stream()
                 .map(finding ->
                         finding.text() + ": vats cannot share mutable state. Make it a constant, with List.copyOf,"
                                 + " Map.copyOf or a record, or make it in the method that uses it")
                 .toList();
     }
 
-    List<Finding> findings(Collection<Class<?>> classes) {
+    List<Finding> findings(Collection<Class<?>> classes, Predicate<Field> isJudged) {
         List<Finding> findings = new ArrayList<>();
         for (Class<?> type : classes) {
             for (Field field : type.getDeclaredFields()) {
                 try {
-                    if (Modifier.isStatic(field.getModifiers())) {
+                    if (Modifier.isStatic(field.getModifiers()) && isJudged.test(field)) {
                         checkStatic(field);
                     }
                 } catch (Changeable what) {

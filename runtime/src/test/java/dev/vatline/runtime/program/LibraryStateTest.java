@@ -31,7 +31,6 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A jar is not deployed if a library could carry state from one turn to another. */
 @Isolated
@@ -209,23 +208,39 @@ class LibraryStateTest {
             strings = {
                 "static long n; static long add() { return n++; } public static void use(int by) { add(); }",
                 "static int n; public static int use(int by) { return n += by; }",
-                "static int n; public static void use(int to) { n = to; }"
+                "static int n; public static void use(int to) { n = to; }",
+                "static int n; public static int use(int to) { return n = 3 * n + to; }",
+                "static final int[] n = {0}; public static int use(int by) { return n[0] += by; }",
+                "static final List<Integer> n = new ArrayList<>(); public static void use(int one) { n.add(one); }"
             })
-    void soIsItsCounterOrSetterButNotInAProgramThatIsDeployed(String members) {
+    void aNewFieldOfAListedLibraryThatHoldsStateIsRefusedButStopsNoDeployedProgram(String members) {
         byte[] jar = withListedLibrary(members);
 
         assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.n");
         LoadedProgram program = LoadedProgram.load(jar);
         assertThat(program.requireStillFit(() -> jar)).isSameAs(program);
+        assertThat(program.unreviewedFields()).containsExactly("kotlin.Added.n");
+        assertThat(run(jar, "cache:kotlin.Added")).isEqualTo(1L);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
-    void soIsStateThatItKeepsInsideAnObject() {
-        byte[] jar =
-                withListedLibrary("static final int[] N = {0}; public static int use(int by) { return N[0] += by; }");
+    void aNewFieldOfAListedLibraryThatIsOnlyReadNeedsNoOption() {
+        assertThat(run(withListedLibrary(
+                        "static final int[] N = {7}; public static int use(int at) { return N[at - 1]; }")))
+                .isEqualTo(1L);
+    }
 
-        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.N");
+    /** After a library's upgrade, review the fields that this names, and add them to {@code reviewed-fields.txt}. */
+    @ParameterizedTest
+    @ValueSource(strings = {"guava", "gson", "jackson2", "jackson3", "kotlin", "lang", "money"})
+    void everyStaticFieldOfAReviewedReleaseIsListed(String library) {
+        Libraries libraries = new Jar(jar(library, "int S = 1", "")).libraries();
+
+        assertThat(libraries.models(ReviewedLibraries::has))
+                .isNotEmpty()
+                .allSatisfy(type -> assertThat(ReviewedFields.unlistedIn(type))
+                        .as(type.thisClass().asInternalName())
+                        .isEmpty());
     }
 
     /** Moves a library's static members into a class of a listed package. */
