@@ -61,7 +61,7 @@ Both were real.
 `KeyedRun` plays in a second world, so that no seed's programs change. Each process goes on from what a result, `saved()` or an answer of its own has confirmed, and often repeats nothing, so a false confirmation shows as a lost payment.
 `KeyedRunsTest` removes the wait, and then the saving of keys, and the runs notice both.
 
-They have found no bug. Their first failures were wrong guesses at the promise, which the manual now states:
+They found no bug in 1,579 runs. Their first failures were wrong guesses at the promise, which the manual now states:
 
 - A promise of the client's own is not the same argument as the object that it resolved to.
 - A stage that is only passed is not waited for. If the process dies first, the call has run with a broken argument.

@@ -146,9 +146,10 @@ final class Offers {
         Held result = scope.holdings.make(Names.Kind.PROMISE);
         result.shared = false;
         result.isKeyed = true;
+        Promise<T> promise = References.promise(result, type);
         scope.pace();
         scope.submit(new Draft(scope.caller()).add(new Draft.ReadKey(key, result)));
-        return References.promise(result, type);
+        return promise;
     }
 
     void release(Object reference) {

@@ -97,7 +97,8 @@ final class OnceWait {
         awaited = what;
         if (!hasBegun) {
             hasBegun = true;
-            session.onLoop(() -> watch(ProgramWaits.nanos(timeout)));
+            long nanos = ProgramWaits.nanos(timeout);
+            session.onLoop(() -> watch(nanos));
         }
         environment.threads().stall(CompletableFuture.anyOf(event, over));
         if (!event.isDone()) {
