@@ -11,3 +11,5 @@ The first fix guessed which requests belonged to a call, by their thread and the
 **Tests.** `HeldAnswersTest` and `EarlyRequestsTest`.
 
 Found by: an independent test of the clients, by a model.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

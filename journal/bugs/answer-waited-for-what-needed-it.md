@@ -9,3 +9,5 @@
 **Tests.** `HeldAnswersTest.itPasses*`, `itEndsThough*`, `itsRequestsMayWait*` and `requestsOnThePromise*`.
 
 Found by: an independent test of that fix, by a model.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

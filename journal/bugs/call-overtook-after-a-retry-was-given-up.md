@@ -20,3 +20,5 @@ A retry also holds back nothing on the handles that its first request has called
 **Cost.** That crash loses the calls, which is a known issue. A program whose retry needs an answer still pays the minute.
 
 **Test.** `EarlyRequestsTest`, from `theyAllRunInOrder*` to `aWaitForRoomBehind*`.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

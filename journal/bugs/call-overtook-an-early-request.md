@@ -17,3 +17,5 @@ Found by: a review of the change that [sends requests early](../early-requests.m
 - A call that is sent after the retry was given up has nothing to wait behind. This is open: `aCallAfterARetryWasGivenUpDoesNotOvertakeTheFirst`. The retry would have to keep its place after it has failed. That has not been tried.
 
 A decision that was behind the retry is sent once that has failed, so the calls on its promise overtake too. A review of the second case found it. This is open, and needs the same cure: `norDoesACallOnAPromiseWhoseDecisionWasBehindIt`.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

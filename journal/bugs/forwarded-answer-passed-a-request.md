@@ -9,3 +9,5 @@ Found by: an independent test of clients on real nodes.
 **Fix.** The client no longer traces how an answer depends on a promise. [Any promise that was used before an answer](../early-requests.md) may complete it.
 
 **Test.** `HeldAnswersTest.itFollowsOneHoweverItDependsOnALaterDecision`.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

@@ -12,3 +12,5 @@ A request fails with `Cycle` if the only decision of its promise waits behind it
 **Tests.** `HeldRequestsTest.thoseThatFillTheLimit*`, `theirProducerIsStillSlowed` and `atVersionFourItFails*`.
 
 Found by: a model that read the code.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

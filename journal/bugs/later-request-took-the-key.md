@@ -6,3 +6,5 @@ and the first got `KeyReused`. Only one ran, and both callers were told the trut
 **Why it was missed.** `OnceTest` had this very case, and passed only because two lookups came back in the order sent. A change in when nodes start swapped them.
 
 **Fix.** Requests with one key wait in one line in `Holdback`. The new test fixes the order of the lookups.
+
+**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.

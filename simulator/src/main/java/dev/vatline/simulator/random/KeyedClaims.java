@@ -18,7 +18,7 @@ final class KeyedClaims {
     private final List<Told> results = new ArrayList<>();
     private final List<String> broken = new ArrayList<>();
 
-    /** Takes the settled result of a true attempt, or of {@code resultOf} for a payment that was saved. */
+    /** Takes the settled result of a true attempt, or of reading the key of a payment that was saved. */
     void attempted(int payment, Promise<Integer> result) {
         result.failure()
                 .ifPresentOrElse(
