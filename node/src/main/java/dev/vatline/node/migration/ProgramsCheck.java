@@ -152,14 +152,21 @@ final class ProgramsCheck {
 
     private void checkJar(StoredPrograms host, String program, String digest) {
         if (seen.add(List.of(program, digest))) {
-            isolatedJar(host, digest).ifPresent(jar -> judge(program, jar));
+            isolatedJar(host, digest).ifPresent(jar -> judge(program, jar, host.isJudged(program, digest)));
         }
     }
 
-    private void judge(String program, byte[] jar) {
+    private void judge(String program, byte[] jar, boolean isJudged) {
         HostSettings.standardize();
         try {
-            var _ = LoadedProgram.load(jar).requireStillFit(() -> jar);
+            LoadedProgram loaded = LoadedProgram.load(jar);
+            List<String> fields = (isJudged ? loaded : loaded.requireStillFit(() -> jar)).unreviewedFields(() -> jar);
+            if (!fields.isEmpty()) {
+                concerns.add(Concern.note(
+                        ("The libraries of the program %s have static fields that may hold state. It will run, but its next"
+                                        + " upgrade needs --vouch cache:NAME for each that is only a cache:%n%s")
+                                .formatted(program, lines(fields))));
+            }
             List<String> ranges = RangeCalls.in(jar);
             if (!ranges.isEmpty()) {
                 concerns.add(Concern.note(

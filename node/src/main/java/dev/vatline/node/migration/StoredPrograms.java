@@ -91,6 +91,17 @@ public final class StoredPrograms {
         return read("histories", program, Schema.class);
     }
 
+    /** Whether a jar's libraries were found to keep no state, or were vouched for. */
+    boolean isJudged(String program, String digest) {
+        return read("installed", program, Installation.class)
+                        .flatMap(Installation::judged)
+                        .filter(digests -> digests.contains(digest))
+                        .isPresent()
+                || read("judgedJars", program, String[].class)
+                        .filter(digests -> Arrays.asList(digests).contains(digest))
+                        .isPresent();
+    }
+
     public Optional<byte[]> jar(String digest) {
         return read("jars", digest, byte[].class);
     }

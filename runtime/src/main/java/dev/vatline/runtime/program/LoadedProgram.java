@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -114,23 +115,22 @@ public final class LoadedProgram implements MeteredCode {
         return judge(jar, Vouches.NONE, false);
     }
 
-    /** Once it has been judged: its listed libraries' fields that could hold state, and that were never reviewed. */
-    public List<String> unreviewedFields() {
-        LibraryState state = libraryState;
-        return state == null ? List.of() : state.unreviewedFields();
+    /** Its listed libraries' fields that could hold state, and that were never reviewed. */
+    public List<String> unreviewedFields(Supplier<byte[]> jar) {
+        return libraryState(jar).map(LibraryState::unreviewedFields).orElse(List.of());
     }
 
     private LoadedProgram judge(Supplier<byte[]> jar, Vouches vouches, boolean isNew) {
         ProgramRefused.throwIfAny(objections);
-        if (hasLibraries && !isTrusted) {
-            LibraryState state = libraryState;
-            if (state == null) {
-                state = refusingBadClasses(() -> new LibraryState(new Jar(jar.get()), loader.afresh()));
-                libraryState = state;
-            }
-            ProgramRefused.throwIfAny(state.problems(vouches, isNew));
-        }
+        libraryState(jar).ifPresent(state -> ProgramRefused.throwIfAny(state.problems(vouches, isNew)));
         return this;
+    }
+
+    private Optional<LibraryState> libraryState(Supplier<byte[]> jar) {
+        if (libraryState == null && hasLibraries && !isTrusted) {
+            libraryState = refusingBadClasses(() -> new LibraryState(new Jar(jar.get()), loader.afresh()));
+        }
+        return Optional.ofNullable(libraryState);
     }
 
     /** As {@link #load}, but what it returns may have static fields that can change, and then refuses to run. */

@@ -219,7 +219,7 @@ class LibraryStateTest {
         assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.n");
         LoadedProgram program = LoadedProgram.load(jar);
         assertThat(program.requireStillFit(() -> jar)).isSameAs(program);
-        assertThat(program.unreviewedFields()).containsExactly("kotlin.Added.n");
+        assertThat(program.unreviewedFields(() -> jar)).containsExactly("kotlin.Added.n");
         assertThat(run(jar, "cache:kotlin.Added")).isEqualTo(1L);
     }
 

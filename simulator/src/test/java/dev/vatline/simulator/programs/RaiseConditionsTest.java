@@ -44,6 +44,14 @@ class RaiseConditionsTest {
     }
 
     @Test
+    void aProgramThatMakesARangeIsNamedAndHoldsNothingUp() {
+        release("java.util.SortedMap<Long, Long> recent; void trim() { recent = recent.tailMap(5L); }", Intent.DEPLOY);
+
+        assertThat(conditions().describe()).singleElement().asString().contains("books makes ranges", "tailMap");
+        assertRaisedWith();
+    }
+
+    @Test
     void aFieldThatMayBeUnsetHoldsTheRaiseUntilAMigrationSetsIt() {
         release("", Intent.DEPLOY);
         release(SET_BY_CONSTRUCTOR + MIGRATION.formatted(1, ""), Intent.UPGRADE, "empty:app.Vat.limit");

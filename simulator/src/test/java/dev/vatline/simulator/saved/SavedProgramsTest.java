@@ -78,9 +78,7 @@ class SavedProgramsTest {
     @Test
     void aProgramThatWouldNowBeRefusedIsListedBeforeAnyFileChanges() throws IOException {
         SavedFolders.copy("format-3-programs", data);
-        Founder only = new Founder("only", "east", Host.addressOf("only.invalid"));
-        Charter founding =
-                Founding.charter("saved", new Layout(1, Placement.REGION, 2), Tokens.digest("none"), List.of(only));
+        Charter founding = founding();
         var before = SavedFolders.contents(data);
 
         assertThat(FolderCheck.require(data, founding))
@@ -159,6 +157,14 @@ class SavedProgramsTest {
                 Client client = cluster.client(options -> options)) {
             assertThat(show(client, "counter")).startsWith("10000 less 5");
         }
+        assertThat(FolderCheck.beforeInstalling(data, founding()))
+                .anyMatch(note -> note.contains("the program books"))
+                .noneMatch(note -> note.contains("will not run"));
+    }
+
+    private static Charter founding() {
+        Founder only = new Founder("only", "east", Host.addressOf("only.invalid"));
+        return Founding.charter("saved", new Layout(1, Placement.REGION, 2), Tokens.digest("none"), List.of(only));
     }
 
     private static byte[] storedJar(SavedCluster cluster, Client client, String program) {
