@@ -51,6 +51,8 @@ five rules in turn, and the runs notice each. Neither runs beside `abandon`, a r
 
 ## Wrong guesses
 
+- The flush was first an ordinary send. A call that filled its connection then had its flush refused, which broke the lane and let it go while that call was on its way. A flush now passes a cut if a call of its turn was taken. Otherwise
+  an earlier turn's flush covers what is under way, so a vat that is cut still sends nothing.
 - The client's own reference first had no record of the names that it was asked by. A promise that the program had resolved to a lane then settled to an object that no fingerprint knew, and true retries of `once` failed. `RandomArgumentsTest` found it.
 
 ## Changed tests

@@ -58,6 +58,12 @@ public sealed interface Act {
      */
     record Label(long reference, UUID label) implements OfVat {}
 
+    /**
+     * Lets the turn's last send on a reference pass a cut, if an earlier one of this turn was taken. That send is small, and only asks
+     * when those have arrived. This act comes just before it.
+     */
+    record Trail(long reference) implements OfVat {}
+
     /** Saves the fields of the turn's object, or of one that the turn made. */
     record Save(long object, Value state) implements OfVat {}
 

@@ -13,6 +13,10 @@ public final class Actor {
     private final byte @Nullable [] grant;
     private final Debt debt = new Debt();
     private @Nullable Charge charge;
+    /** Null in nearly every turn. */
+    @Nullable
+    Trails trails;
+
     private boolean isService;
     private boolean wasRefused;
     private boolean isAtLastSend;
@@ -50,6 +54,11 @@ public final class Actor {
     /** Gathers what it sends on crowded connections. */
     public Debt debt() {
         return debt;
+    }
+
+    public Trails trails() {
+        trails = trails == null ? new Trails() : trails;
+        return trails;
     }
 
     public boolean isClient() {

@@ -25,6 +25,10 @@ public final class Labels {
         index = store.table(Space.LABELS, (name, out) -> out.name(name), Decoder::name);
     }
 
+    public boolean isEmpty() {
+        return index.size() == 0;
+    }
+
     /** The usable reference that has a label, or {@link Names#NONE}. */
     public long find(long vat, UUID label) {
         Long name = index.peek(vat, slotOf(label));
@@ -34,7 +38,7 @@ public final class Labels {
 
     /** Whether a reference has a label, or is a promise that has settled to an object with one. */
     public boolean covers(long vat, long name) {
-        Entry entry = index.size() == 0 ? null : entries.peek(vat, name);
+        Entry entry = isEmpty() ? null : entries.peek(vat, name);
         return entry != null
                 && (entry.label != null
                         || (entry.outcome instanceof Outcome.Reference(long object) && covers(vat, object)));

@@ -127,6 +127,7 @@ public final class Sending {
         long vat = actor.vat();
         Entry entry = clists.use(vat, target);
         unseen.see(entry);
+        boolean passesCut = actor.trails != null && actor.trails.excuses(target);
         Outcome known = entry.outcome == null ? new Outcome.Reference(target) : entry.outcome;
         if (!(known instanceof Outcome.Reference(long name))) {
             refuse(vat, result, known instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
@@ -135,8 +136,8 @@ public final class Sending {
         Entry direct = name == target ? entry : clists.use(vat, name);
         Handle through = direct.handle;
         handles.steer(through);
-        Outcome.Failure cut = packing.cutOf(vat, entry);
-        if (cut == null && actor.mayBeCut()) {
+        Outcome.Failure cut = passesCut ? null : packing.cutOf(vat, entry);
+        if (cut == null && !passesCut && actor.mayBeCut()) {
             cut = connections.refusal(vat, through.home);
         }
         if (cut != null) {
@@ -147,6 +148,9 @@ public final class Sending {
             }
             refuse(vat, result, cut);
             return;
+        }
+        if (actor.trails != null) {
+            actor.trails.noteTaken(target);
         }
         Context context = context(actor, through, messages, entry.via);
         Call.Tag tag = entry.isUnresolved() ? new Call.Tag(entry.ticket, ++entry.calls) : null;

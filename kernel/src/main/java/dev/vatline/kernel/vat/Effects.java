@@ -80,6 +80,10 @@ public record Effects(
         for (Act act : acts) {
             switch (act) {
                 case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _ -> messages.add(act);
+                case Act.Trail(long reference) -> {
+                    actor.trails().expect(reference);
+                    messages.add(act);
+                }
                 case Act.MakeObject(long object) -> makeObject(actor, object);
                 case Act.MakePromise(long promise, long resolver) ->
                     protocol.sending.makePromise(actor.vat(), promise, resolver);
@@ -145,6 +149,7 @@ public record Effects(
                 protocol.sending.resolve(actor.vat(), resolver, outcome, made.isYounger(outcome, resolver));
             case Act.AwaitRoom(long reference, long promise) -> protocol.sending.awaitRoom(actor, reference, promise);
             case Act.Renew(long reference) -> protocol.sending.renew(actor.vat(), reference);
+            case Act.Trail _ -> actor.trails().beginOne();
             default -> throw new IllegalArgumentException(act + " has no place among sends");
         }
     }
@@ -197,7 +202,7 @@ public record Effects(
                 }
             }
             case Act.AwaitCut await -> continuations.add(actor.vat(), await, actor.trace());
-            case Act.MakeVat _, Act.Renew _ -> {}
+            case Act.MakeVat _, Act.Renew _, Act.Trail _ -> {}
         }
     }
 

@@ -165,6 +165,7 @@ public final class Rules {
                 use(await.reference());
             }
             case Act.Renew(long reference) -> use(reference);
+            case Act.Trail(long reference) -> use(reference);
             case Act.Label label -> use(label.reference());
             case Act.Locate(long object) -> {
                 require(Names.kind(object) == Names.Kind.OBJECT, "is not an object", object);

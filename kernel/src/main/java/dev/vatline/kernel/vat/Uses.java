@@ -90,6 +90,7 @@ final class Uses {
                 escape(await.message().references());
             }
             case Act.Renew(long name) -> escape(name);
+            case Act.Trail(long name) -> escape(name);
             case Act.Label label -> escape(label.reference());
             case Act.Keep(long name) -> escape(name);
             case Act.Answer answer -> escape(answer.outcome().references());

@@ -76,6 +76,7 @@ final class TurnLanes {
     }
 
     private void holdUntilFlushed(long lane) {
+        scope.add(new Act.Trail(lane), 0);
         long answer = scope.call(scope.handle(lane), Values.message(LaneName.FLUSH, List.of(), scope))
                 .name();
         long[] awaited = {answer};

@@ -9,6 +9,8 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.LanePosition;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
@@ -33,6 +35,8 @@ class LanesTest {
 
         /** A call with a reference reaches the queue by a slower way. */
         void note(int number, Remote witness);
+
+        void store(byte[] load);
     }
 
     interface Till extends Remote {
@@ -45,6 +49,8 @@ class LanesTest {
         Promise<Void> pay(int number, boolean renews);
 
         void noteMany(int count);
+
+        void carry(int bytes);
     }
 
     interface TillSteps {
@@ -86,6 +92,11 @@ class LanesTest {
         @Override
         public void noteMany(int count) {
             IntStream.range(0, count).forEach(number -> lane().note(number, this));
+        }
+
+        @Override
+        public void carry(int bytes) {
+            lane().store(new byte[bytes]);
         }
 
         private Bank lane() {
@@ -185,6 +196,23 @@ class LanesTest {
     }
 
     @Test
+    void aCallThatFillsItsConnectionBreaksNoLaneSinceNoneOfTheProgramsWasRefused() {
+        Caps low = new Caps(8 << 10, 16 << 10, Long.MAX_VALUE, 50_000, 100_000);
+        world = World.plan()
+                .regions("east")
+                .settings(Settings.DEFAULT.with(low))
+                .start();
+        client = world.client("east");
+        Till till = start(ServicePolicy.DEFAULT);
+        client.await(till.keep(false));
+        world.settle();
+        till.carry(64 << 10);
+        world.settle();
+
+        assertThat(failureOf(till.pay(0, false))).isEqualTo("none");
+    }
+
+    @Test
     void aRequestThatFoundNoServiceIsAskedAgain() {
         Till till = client.create("till", Till.class, Blueprint.of(Payer.class));
         client.await(till.keep(false));
@@ -278,6 +306,9 @@ class LanesTest {
             public void note(int number, Remote witness) {
                 var _ = pay(number);
             }
+
+            @Override
+            public void store(byte[] load) {}
         };
     }
 
