@@ -4,6 +4,7 @@ import dev.vatline.runtime.host.Installation;
 import dev.vatline.runtime.program.ComponentHistory;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.LaneCalls;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.PastUpgrades;
 import dev.vatline.runtime.program.ProgramRefused;
@@ -173,6 +174,13 @@ final class ProgramsCheck {
                         ("The program %s makes ranges or reversed views of sets or maps. A turn that saves one in a field"
                                         + " or a row will fail, so save a copy, such as new TreeMap<>(range):%n%s")
                                 .formatted(program, lines(ranges))));
+            }
+            List<String> lanes = LaneCalls.in(jar);
+            if (!lanes.isEmpty()) {
+                concerns.add(Concern.note(
+                        ("The program %s asks for services' lanes. From version 6 it is given a broken one again while it"
+                                        + " holds that, so call renewService where it asks after a failure:%n%s")
+                                .formatted(program, lines(lanes))));
             }
         } catch (ProgramRefused why) {
             concerns.add(Concern.note("The program %s will not run, so its vats will wait for an upgrade:%n%s"

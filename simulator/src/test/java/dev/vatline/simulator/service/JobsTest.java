@@ -65,7 +65,9 @@ class JobsTest {
 
         assertThat(take())
                 .extracting(job -> job.lane().orElseThrow() + " "
-                        + job.traceparent().map(header -> header.split("-")[1]).orElse("none"))
+                        + job.traceparent()
+                                .map(header -> header.substring(3, 35))
+                                .orElse("none"))
                 .containsExactly("traced " + TRACE, "plain none");
     }
 
