@@ -38,6 +38,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Copies of a row](copies-of-a-row.md) | Judging a changed copy by identity alone, and what a row shares |
 | [Standard forms](standard-forms.md) | Times with seconds, valid UUIDs and exact numbers, with saved keys still matching |
 | [Reading jars](reading-jars.md) | Finding in a jar what the JVM finds, without changing any stored jar |
+| [Overrides](overrides.md) | The arithmetic of an override that cannot split or silently lose |
+| [Counts of replicas](counts-of-replicas.md) | One replica only for development, and going to three while serving |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
 | [Standing in](standing-in.md) | A surviving kernel answers for the vats that a lost one made |
 | [Rescuing vats](rescuing-vats.md) | An attempt to save the untouched vats of a kernel that has lost history, and why it was undone |

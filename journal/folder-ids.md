@@ -22,4 +22,7 @@ The keepers [make one exception](bugs/one-new-folder-held-up-a-whole-move.md) to
 
 **What an id cannot show.** A node that joins on its bare mount point has that recorded, and an old copy of a folder has the same id. Both are still judged by their kernels, which wait rather than answer wrongly.
 
-**Tests.** `WrongFolderTest`. The random runs' operator accepts a folder only once `status` names it.
+`nodes accept` names the id that the node has just reported, and the keepers take it only once a check-in shows the same. The command used to wait ten seconds instead, which was wrong if check-ins were rarer.
+A node of 0.5.0 reports no id and ignores one, so the command refuses beside it, and does not keep the wait as a second way.
+
+**Tests.** `FolderAcceptanceTest` and `WrongFolderTest`. The random runs' operator accepts a folder only once `status` names it.

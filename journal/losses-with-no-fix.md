@@ -21,7 +21,7 @@ A cluster has one node. It stops, and its folder is copied. Later it starts on t
 2. In between it ran, gained two nodes and confirmed calls. Those nodes are down now.
 
 Its folder and configuration are the same in both, and name no node to wait for. It must serve in the first, or no cluster of one could restart, and must not in the second.
-Once an added node returns, [the kernels stop and say why](witness-registers.md).
+Once an added node returns, [the kernels stop and say why](witness-registers.md). Only a cluster that 0.5.0 or earlier founded can meet this or the next pair, since [no newer one with one replica gains a node](counts-of-replicas.md).
 
 ## An empty witness that the folder never met
 
@@ -40,7 +40,7 @@ Replica C is down. Then the disks of A and B are destroyed, and C returns.
 1. Meanwhile A and B confirmed "pay Ann".
 2. Meanwhile they confirmed "pay Bob".
 
-Nothing that is left differs, so the call cannot be had back. The kernel waits, and only an `override` accepts the loss. More replicas would take more lost disks, and then meet the same pair.
+Nothing that is left differs, so the call cannot be had back. The kernel waits, and only `override --accept-data-loss` goes on. More replicas would take more lost disks, and then meet the same pair.
 
 If another kernel had a frame from the lost commit, the whole kernel stops, since [nothing says which vats ran in it](bugs/a-contradicted-kernel-stays-down.md). That shows that no node can pick the
 untouched vats. An operator may know them, so losing those too could be avoided.
@@ -55,8 +55,8 @@ Kernel K sends a batch early to kernel N, which runs it and then a client's call
 N must keep its turns in the first. If it keeps them in the second, it contradicts K, which then stops for good though no commit was lost. Only N's memory differed.
 N could save that a batch is final before it answers, but on a majority that costs the round trip which running ahead exists to avoid. On its leader's disk alone it would cover only a power cut, and was not built.
 
-Calling an overridden kernel's missing batches final was tried. `RunAheadTest.anOverrideOfAKernel*`, the first history, then passed, and `anOverriddenKernelGoesOn*`, the second, lost the kernel.
-So N still undoes its turns, and K's leader logs a warning that names it.
+Calling an overridden kernel's missing batches final was tried. The first history then kept its call, and the second, `RunAheadTest.anOverriddenKernelGoesOn*`, lost the kernel.
+So N still undoes its turns, and K's leader logs a warning that names it. The override needs `--accept-data-loss`, and says this beforehand.
 
 ## A destroyed region, or a lone replica's disk
 
@@ -75,8 +75,17 @@ A replica waits for node A, which answers neither the command nor any node. The 
 1. A has burnt.
 2. A is cut off, with the only copy of a call, or with an operator of its own who overrides the other side.
 
-The override exists for the first, and loses calls in the second. A lease from the map would stop A's side, but every kernel would then stop with the map, and A's only copy would be lost all the same.
-The command [refuses if anything that it asks can reach A](bugs/override-ignored-who-reached-a-node.md).
+If A may have the only copy of a call, the first history cannot have it back and the second could. So the command [refuses both](overrides.md) unless the operator accepts the loss.
+Two sides of a cut can both go on only if an operator starts an empty node in place of a running one, and calls that one destroyed or accepts a loss.
+
+## An old folder beside a missing node
+
+Replica A is destroyed. B restarts, C was behind, and the map is down or has yet to hear of the last calls.
+
+1. B is on its latest folder, and no call was confirmed after it.
+2. A and B confirmed a call, and B's folder was then put back from a copy. Or B was away while an override let A and C go on, and C's disk is lost too.
+
+The folders that are left are the same. An override must go on in the first, and loses the call in the second. Two of three disks are lost or old, and `--accept-risk` is the operator's word that they are not.
 
 ## Founding on nodes that have lost everything
 
@@ -120,4 +129,4 @@ Both saved the same name. One program can have both lines, and nothing saved say
 
 ## Tests
 
-`ForgottenPastTest` has the folder from before others joined and the empty witness, `RunAheadTest` the neighbour, `LostCommitsTest` the other lost commits, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. They demand what a user would want, and are expected to fail.
+`ForgottenPastTest` has the folder from before others joined and the empty witness, `RunAheadTest` the neighbour, `LostCommitsTest` the other lost commits, `InitTest` and `RevokedFirstTokenTest` the founding, `WrongFolderTest` the move, `TwinRestoresTest.theirUniqueIdsDiffer` the restores, and `SavedWideReferencesTest` the last. Those of the first three classes assert that each loss is loud where it can be, and does not spread. One that is still a known issue demands what a user would want, and is expected to fail.

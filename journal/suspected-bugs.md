@@ -2,12 +2,6 @@
 
 Each was found by reading, or seen once and not explained. None has a test. Those that have one are the [known issues](../docs/known-issues.md).
 
-## Could lose data or answer wrongly
-
-| Where | What |
-|---|---|
-| `override` | Once, overriding a wiped kernel with one replica, which others remembered, exited with 0. `status` said that it served, and `abandon` refused, but it stopped at the next request. |
-
 ## Could stop, wait or leak
 
 | Where | What |
@@ -37,3 +31,4 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | An earlier `saved()` that is still open may use up the news of another thread's refused call. | It was real, and [is fixed](once-waits.md#two-suspected-wrong-answers). |
 | A JavaScript result is kept, and its failure is not listed, if only a field was awaited and then given up. | It is no bug. The package gives that wait an id of its own, which no disposal releases. So the wait is still open, and is given the failure. `unseen.test.js` shows that. |
 | `chaos --spread` reports no recovery when it restarts a node 6 s after a region froze. | The fault was unfair, since a frozen process's TCP still answers. 417f7be5 made that region go silent, as a destroyed one does. A run with that fault then recovered, with no violation in 60,810 calls. |
+| An overridden kernel with one replica, which others remembered, served until its next request. | It was a bug: an idle link carried nothing that could contradict it. It now [asks its peers](overrides.md#asking-the-peers). |

@@ -25,4 +25,4 @@ A keeper that was drained has no witness that would dial it. So the only keeper 
 
 **Cost.** A kernel that the witness saw there needs an override even if it lost nothing, as when it had moved away while that witness was down.
 
-**Tests.** `ForgottenPastTest`, from `suchAFolderStops*` to `aPowerCutAsTheClusterGrowsStopsNothing`.
+**Tests.** `ForgottenPastTest`, from `aFolderFromBeforeTheClusterGrewStops*` to `aPowerCutAsTheClusterGrowsStopsNothing`.

@@ -10,4 +10,4 @@ Found by: an independent test on real nodes.
 The answers before then [cannot be prevented](../losses-with-no-fix.md#a-folder-from-before-the-other-nodes-joined).
 That rule [had two holes](old-folder-outranked-its-witnesses.md), so it stays only for witnesses of 0.4.0.
 
-**Tests.** `ForgottenPastTest.suchAFolderStops*`. `aFolderFromBeforeTheClusterGrewServesNothing` is expected to fail.
+**Tests.** `ForgottenPastTest.aFolderFromBeforeTheClusterGrewStops*`. What it serves until then is a [loss with no fix](../losses-with-no-fix.md).

@@ -170,7 +170,7 @@ public final class OverrideCommand implements Callable<Integer> {
         for (int group : groups) {
             var verdict = new OverrideVerdict(group, status);
             Health.Lead lead = new Health(status).lead(group);
-            if (lead == null && verdict.risksLoss(consent.destroyed())) {
+            if (lead == null && verdict.isPossible() && verdict.risksLoss(consent.destroyed())) {
                 out.accept("At risk: " + verdict.describeLoss());
                 givenUp.put(group, verdict.absent());
             } else if (lead != null

@@ -61,6 +61,11 @@ public final class OverrideVerdict {
         return !quorum.holders().isEmpty() && (mayLackCommits() || !hasMost(idsOf(destroyed)));
     }
 
+    /** Whether enough replicas take part for any consent to let it go on. */
+    public boolean isPossible() {
+        return hasMost(quorum.empty());
+    }
+
     /** The reply that stops the override, if there is one. A group that has no seat is refused elsewhere. */
     public Optional<AdminReply> objection(OverrideConsent consent) {
         for (String name : consent.destroyed()) {
@@ -75,7 +80,7 @@ public final class OverrideVerdict {
             return Optional.of(new AdminReply.Unavailable(
                     "a replica of %s is still reading its disk".formatted(Charter.show(group))));
         }
-        if (!hasMost(quorum.empty())) {
+        if (!isPossible()) {
             return refusal(
                     ("an override needs most of the replicas of %s, and those on %s take no part. Bring them back. For a"
                                     + " machine that is destroyed, start its node on an empty folder, and repeat this with --destroyed NODE")
