@@ -82,7 +82,7 @@ final class CborWriter {
 
     /** A short ASCII text whose length takes two bytes, as no other's does. Every release reads it as any text. */
     void markedText(String text) {
-        wide(Cbor.MARKED_TEXT, text.length(), Short.BYTES);
+        wide(Cbor.MARKED_TEXT, /* bits= */ text.length(), /* length= */ Short.BYTES);
         raw(text.getBytes(StandardCharsets.US_ASCII), 0, text.length());
     }
 
