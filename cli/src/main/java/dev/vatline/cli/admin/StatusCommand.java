@@ -84,12 +84,14 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
+    private AdminReply.@Nullable Reports judged;
+    private List<String> problems = List.of();
+
     @Override
     public Integer call() throws InterruptedException {
         Status status;
         try {
-            status = digest(operator.await(
-                    reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
+            status = digest(operator.await(reports -> problemsOf(reports).isEmpty(), Duration.ofSeconds(waitSeconds)));
         } catch (IllegalStateException failure) {
             return Diagnosis.refuse(failure, json, ExitCode.SOFTWARE);
         }
@@ -103,20 +105,25 @@ public final class StatusCommand implements Callable<Integer> {
         return !status.serving ? 1 : needsAttention ? Diagnosis.ATTENTION : 0;
     }
 
+    /** Trying the links takes time, so the reports that end a wait are not judged again. */
+    private List<String> problemsOf(AdminReply.Reports reports) {
+        if (!reports.equals(judged)) {
+            judged = reports;
+            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join).allProblems();
+        }
+        return problems;
+    }
+
     private Status digest(AdminReply.Reports reports) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
-        List<String> problems = health.problems();
-        if (problems.isEmpty() && waitSeconds == 0) {
-            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join)
-                    .find().stream().toList();
-        }
+
         return new Status(
                 map.cluster(),
                 map.version(),
                 reports.clusterVersion(),
                 health.isServing(),
-                problems,
+                problemsOf(reports),
                 Incidents.waitingWork(health, operator::probe),
                 health.notices(),
                 map.nodes().stream()

@@ -39,6 +39,9 @@ public final class AdminRouter {
     private static final int MAX_REQUESTS = 64;
     private static final int SOUNDINGS = 3;
 
+    /** A slower round trip is not repeated, or whoever asked would give up on a link that works. */
+    private static final long SLOW_SOUNDING_NANOS = PATIENCE_NANOS / 8;
+
     /** Asking a thousand nodes at once would be a storm of handshakes on the loop of a kernel. */
     private static final int MAX_QUESTIONS = 48;
 
@@ -151,7 +154,7 @@ public final class AdminRouter {
             long nanos = Math.min(bestNanos, loop.steadyNanos() - sentNanos);
             if (!(answer instanceof AdminReply.Done)) {
                 reply.accept(answer);
-            } else if (left > 1) {
+            } else if (left > 1 && loop.steadyNanos() - sentNanos < SLOW_SOUNDING_NANOS) {
                 sound(node, left - 1, nanos, reply);
             } else {
                 reply.accept(new AdminReply.RoundTrip(nanos / 1_000, channels.isDiverted(node)));

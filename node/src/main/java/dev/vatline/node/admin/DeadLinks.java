@@ -19,6 +19,12 @@ public record DeadLinks(
 
     private record Link(int from, int to) {}
 
+    /** All that is wrong with the cluster. Links are tried only if nothing else is. It blocks. */
+    public List<String> allProblems() {
+        List<String> reported = new Health(reports).problems();
+        return reported.isEmpty() ? find().stream().toList() : reported;
+    }
+
     /** What is wrong, in words. It blocks. */
     public Optional<String> find() {
         // A first try may only have been slow to connect, or to find a way round.
@@ -28,8 +34,9 @@ public record DeadLinks(
                 .toList();
         return dead.isEmpty()
                 ? Optional.empty()
-                : Optional.of("these nodes do not answer each other in time, so calls between them would wait: "
-                        + Health.someOf(dead));
+                : Optional.of(
+                        "these nodes do not answer each other within two seconds, so calls between them would wait: "
+                                + Health.someOf(dead));
     }
 
     private List<Link> links() {

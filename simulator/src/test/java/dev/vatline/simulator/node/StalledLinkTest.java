@@ -7,9 +7,12 @@ import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledLinkTest {
@@ -49,7 +52,10 @@ class StalledLinkTest {
                         List.of(world.leaderOf(4).host()));
         world.run(Duration.ofMinutes(1));
 
-        assertThat(deadLinksOf(world)).endsWith(": east-1 and west-1");
+        assertThat(new DeadLinks(operator.status(), world.operator("east"), world::await).allProblems())
+                .singleElement()
+                .asString()
+                .endsWith(": east-1 and west-1");
         world.heal();
         operator.awaitHealthy();
         assertThat(deadLinksOf(world)).isEmpty();
@@ -59,6 +65,18 @@ class StalledLinkTest {
     void aLinkWithAWayRoundIsNotDead() {
         assertThat(deadLinksAfterACut(World.plan().regions("east", "west").start()))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {350, 600})
+    void aSlowLinkIsNotDead(int oneWayMillis) {
+        Host near = world.node("east-1").host();
+        Host far = world.node("west-1").host();
+        world.network().setDelay(near, far, Duration.ofMillis(oneWayMillis));
+        world.network().setDelay(far, near, Duration.ofMillis(oneWayMillis));
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(deadLinksOf(world)).isEmpty();
     }
 
     @Test
