@@ -29,7 +29,11 @@ test("euros that wait across a migration to cents are converted, and later cents
   const held = [branch.centsAt({ amount: 5 }, branch.whenOpen()), branch.cents({ amount: 5 })];
   await other.lookup("bank");
 
-  await vatline("upgrade", String(process.env.NEXT_JAR), "--name", "bank");
+  // The migration keeps its component's name, as one that an earlier release accepted may.
+  const upgrade = ["upgrade", String(process.env.NEXT_JAR), "--name", "bank"];
+  const refusal = await vatline(...upgrade).catch((error) => String(error.stderr));
+  assert.match(refusal, /amount keeps its name/);
+  await vatline(...upgrade, ...[...refusal.matchAll(/--vouch (\S+)/g)].map((found) => `--vouch=${found[1]}`));
   bank.open();
 
   assert.deepEqual(await (await keyedPost("early", call)).json(), { result: 500 });

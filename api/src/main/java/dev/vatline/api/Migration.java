@@ -24,7 +24,11 @@ import java.lang.annotation.Target;
  * <p>In a durable class it is a {@code void} method, whose parameter is a record of the saved fields that it takes over.
  * It runs once for each old object, at the start of the object's next turn, after the other fields have been set.
  *
- * <p>A version cannot read a form that is later than its own, so after a rollback those turns are parked.
+ * <p>A component's name never changes its meaning. So a record's migration passes on unchanged each component whose name it
+ * keeps, and the new form has a name that no earlier one has.
+ *
+ * <p>A version cannot read a form that is later than its own. A rollback across a record's migration is refused unless it may
+ * park, and an object in a later form is parked.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -22,6 +22,9 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
     private final Dates.Span date;
     private int writer;
 
+    /** Whether JSON is to give its form, since a vat held it without its class, and so could not migrate it. */
+    private boolean showsForm;
+
     /** What it held when it was read. Null while it is being filled. */
     private @Nullable List<@Nullable Object> original;
 
@@ -53,18 +56,40 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
                 || (in.cbor().tag() != Cbor.SORTED_TAG && !in.writers().isEmpty());
         return mayBeRecord || !in.date().equals(Dates.Span.ANY)
                 ? new PlainRecord(in.form() > 1 ? Writers.UNNAMED : Writers.NONE, in.form(), in.date())
+                        .showingForm(in.form() > 1 && in.mayShowForms())
                 : null;
+    }
+
+    /** The fields of a result as JSON has them. A record past its first form that a vat held without its class says which it is in. */
+    public static Map<?, ?> toShow(Map<?, ?> fields) {
+        if (!(fields instanceof PlainRecord plain && plain.showsForm)) {
+            return fields;
+        }
+        Map<@Nullable Object, @Nullable Object> marked = new LinkedHashMap<>();
+        marked.put(FORM_KEY, (long) plain.form);
+        marked.putAll(fields);
+        return marked;
+    }
+
+    private PlainRecord showingForm(boolean shows) {
+        showsForm = shows;
+        return this;
     }
 
     /** An empty map for a copy of this one. */
     public PlainRecord emptied() {
-        return isEdited() ? new PlainRecord(Writers.NONE, 1, date.orLater()) : new PlainRecord(writer, form, date);
+        return isEdited()
+                ? new PlainRecord(Writers.NONE, 1, date.orLater())
+                : new PlainRecord(writer, form, date).showingForm(showsForm);
     }
 
     /** The same, for a copy that any class but its own is to read as JSON from between these times. */
     public PlainRecord emptiedAsJson(long fromMillis, long toMillis) {
         PlainRecord copy = emptied();
-        return isDated() ? copy : new PlainRecord(copy.writer, copy.form, Dates.Span.of(fromMillis, toMillis));
+        return isDated()
+                ? copy
+                : new PlainRecord(copy.writer, copy.form, Dates.Span.of(fromMillis, toMillis))
+                        .showingForm(copy.showsForm);
     }
 
     boolean isDated() {

@@ -97,6 +97,11 @@ public interface Scope {
         return true;
     }
 
+    /** Whether JSON may {@linkplain PlainRecord#toShow show a record's form}. Release 0.5.0 would refuse it if it came back. */
+    default boolean mayShowForms() {
+        return true;
+    }
+
     /** Whether {@link #wroteInOrder} is to be called. */
     default boolean notesOrders() {
         return false;

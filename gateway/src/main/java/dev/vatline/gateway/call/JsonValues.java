@@ -267,7 +267,7 @@ public final class JsonValues {
             case Promise<?> settled -> show.apply(settled.get());
             case List<?> items -> eachItem(items, show);
             case Map<?, ?> fields when looksReserved(fields) -> Map.of(DATA_KEY, eachField(fields, show));
-            case Map<?, ?> fields -> eachField(fields, show);
+            case Map<?, ?> fields -> eachField(PlainRecord.toShow(fields), show);
             case null, default -> value;
         };
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.values.PlainRecord;
 import dev.vatline.values.References;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
@@ -131,7 +132,8 @@ final class Writing {
                 fields(fields, depth + 1);
                 out.writeEndObject();
             }
-            case Map<?, ?> fields -> failureIn(fields).ifPresentOrElse(this::error, () -> fields(fields, depth));
+            case Map<?, ?> fields ->
+                failureIn(fields).ifPresentOrElse(this::error, () -> fields(PlainRecord.toShow(fields), depth));
             // Also the caller's own objects: if it knew them for its own, its next calls would overtake those under
             // way.
             default -> {

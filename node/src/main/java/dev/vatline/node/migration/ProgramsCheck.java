@@ -53,10 +53,13 @@ final class ProgramsCheck {
 
     private void checkRegistered(StoredPrograms host, String program, StoredPrograms.Versions versions) {
         checkJar(host, program, versions.running());
-        if (versions.digests().size() == 1) {
+        Schema history = host.schema(program).orElseGet(Schema::empty);
+        // The heir of an abandoned kernel has only the versions that still ran.
+        boolean isInherited = versions.digests().size() == 1
+                && (history.hasLostVersions() || host.history(program).isPresent());
+        if (versions.digests().size() == 1 && !isInherited) {
             return;
         }
-        Schema history = host.schema(program).orElseGet(Schema::empty);
         if (versions.current() < versions.digests().size() && !versions.changing()) {
             checkRollback(host, program, versions.running(), history);
             if (Jar.isTrusted(versions.running())) {
@@ -67,12 +70,13 @@ final class ProgramsCheck {
             }
         }
         HostSettings.standardize();
-        PastUpgrades past = PastUpgrades.of(
-                versions.digests().stream()
-                        .map(digest -> isolatedJar(host, digest))
-                        .toList(),
-                history);
-        checkFields(program, versions, past);
+        List<Optional<byte[]>> jars = new ArrayList<>(isInherited ? List.of(Optional.empty()) : List.of());
+        versions.digests().forEach(digest -> jars.add(isolatedJar(host, digest)));
+        PastUpgrades past = PastUpgrades.of(jars, history);
+        checkFields(
+                program,
+                history.hasLostVersions() || versions.digests().stream().anyMatch(Jar::isTrusted),
+                past);
         List<String> unclear = new Upgrade(past.saved(), schemaOf(host, versions.running())).unclearFields();
         if (!unclear.isEmpty()) {
             concerns.add(Concern.note(
@@ -81,10 +85,10 @@ final class ProgramsCheck {
         checkRecords(program, new ComponentHistory(history.isComplete() ? history : past.saved()), past);
     }
 
-    private void checkFields(String program, StoredPrograms.Versions versions, PastUpgrades past) {
+    private void checkFields(String program, boolean hasUncheckedVersions, PastUpgrades past) {
         List<String> fields = new ArrayList<>(past.unsetFields());
-        if (versions.digests().stream().anyMatch(Jar::isTrusted)) {
-            fields.add("any that a trusted version added, since those cannot be checked");
+        if (hasUncheckedVersions) {
+            fields.add("any that a lost or trusted version added, since those cannot be checked");
         }
         if (!fields.isEmpty()) {
             concerns.add(Concern.beforeRaising(

@@ -38,10 +38,10 @@ public record PastUpgrades(
                     Conduct conduct = Conduct.of(jar.get(), types);
                     Conduct earlier = last;
                     unset.removeIf(field -> isAnswered(field, upgrade, earlier, conduct));
-                    unset.addAll(
-                            saved.parts().isEmpty()
-                                    ? addedUnseen(conduct, history)
-                                    : ConductCheck.unsetFields(upgrade, last, conduct));
+                    unset.addAll(ConductCheck.unsetFields(upgrade, last, conduct));
+                    if (saved.parts().isEmpty() && jars.indexOf(jar) > 0) {
+                        unset.addAll(addedUnseen(conduct, history));
+                    }
                     saved = upgrade.merged();
                     last = conduct;
                     isChecked = true;
@@ -53,7 +53,7 @@ public record PastUpgrades(
         return new PastUpgrades(saved, unset, isChecked ? last.changedComponents.keySet() : Set.of(), isChecked);
     }
 
-    /** The fields that the oldest stored version's constructors set, that some version before it lacked, and that no migration sets. */
+    /** What the oldest stored version's constructors set, that a version before it may have lacked, and that no migration sets. The history does not say when a table was added. */
     private static Set<String> addedUnseen(Conduct oldest, Schema history) {
         Set<String> fields = new TreeSet<>();
         oldest.classes.forEach((type, conduct) -> {
@@ -63,11 +63,8 @@ public record PastUpgrades(
                     Part part = history.parts().get(path + field);
                     boolean isGiven = form <= conduct.migrations().size()
                             && conduct.migrations().get(form - 1).given().contains(field);
-                    if (history.parts().containsKey(path)
-                            && !field.endsWith("{}")
-                            && !isGiven
-                            && (part == null || part.is(Mark.LATE))) {
-                        fields.add(type + field);
+                    if (history.parts().containsKey(path) && !isGiven && (part == null || part.is(Mark.LATE))) {
+                        fields.add(type + field.replace("{}", ""));
                     }
                 }
             }

@@ -1,0 +1,26 @@
+# Work in a constructor's loop
+
+**Problem.** An upgrade must say when a constructor starts work that old objects lack. For work in a loop or a branch, 0.5.0 sliced out the statements that seemed to steer it, and compared those. The slice missed a helper object's
+`void` method, and a `static` block that filled the loop's list. Both upgrades were accepted, and old objects lacked their work. It also refused harmless changes, such as a new field in an object that the loop made.
+
+**Decision.** Work that starts once on every path is still counted. For any other, `StartingCode` takes a fingerprint of all the code that the constructor can reach, and any change needs a vouch.
+
+| Option | Verdict |
+|---|---|
+| A better slice | Every rule so far had a counterexample. |
+| Ask at every change to a constructor that starts work | It refused a changed delay, and a new timer beside its correct migration. |
+| **Ask when code changes that a loop or a branch can reach** | Chosen. 3 of the 42 tests that there were now need a vouch. |
+
+- The first value of a field that none of that code reads is left out, if its statement runs none of the program's code. Otherwise adding `long limit = 100` or a table would need a vouch.
+- Libraries and resources count only if that code calls a library or asks for a resource, and a build's manifest never does. Otherwise nearly every build would need a vouch.
+- The fingerprint has the program's own names, unlike the others. Without them, a loop over one field looks like a loop over another.
+- The vouch ends with the fingerprint, so it cannot stay in a deployment script and answer the next change too.
+
+**What it costs.** A migration that repeats a constructor's new loop no longer pays for it, since the two reach different code. That upgrade needs a vouch too.
+
+## Changed tests
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `ConstructorWorkTest` | Three cases that were accepted or expected to be now assert the refusal. New cases cover static blocks, swapped fields, resources and the vouch's fingerprint. |
+| `MutatedProgramsTest` | A faithful upgrade may need this one vouch. It is given, so the comparison of old objects with a fresh one still runs. |

@@ -1,0 +1,30 @@
+# A component's name never changes its meaning
+
+**Problem.** Only code with a record's class can migrate it. A record that a vat holds as an `Object`, or that is an old promise's value, reaches the web as it was written. After a migration from euros to cents that kept the name `amount`,
+the web was shown 5 for 500. [Dates and class names](untyped-records.md) mended what goes into a vat, but not what comes out.
+
+**Decision.** A record's migration passes each kept name straight through, and brings a new name. An old record is then never shown under a name that now means something else, and a map's keys say its form.
+
+| Question | Option | Verdict |
+|---|---|---|
+| When is it checked? | By the reader, on values | A migration that upper-cases an `iban` would pass the upgrade, and park turns months later, when a rollback is refused. |
+| | **At the upgrade, on bytecode** | Chosen. `FormNames` follows each kept value through the migration and its helpers. What it cannot follow needs a vouch. |
+| Deployed programs that break the rule? | Refuse their next upgrade | They could not even mend a bug. |
+| | **The raise to version 6 waits** for a form that renames it, or a vouch | Chosen. |
+| Where is `"@form"` shown? | On every record past its first form | Exact, but every web caller of a sound program would get a new key for ever, and the outdated record would be the unmarked one. |
+| | Only on old forms that share names | The gateway sees a form's number and not its class. Promises reach it without passing a vat. |
+| | **On a record past its first form that a vat held without its class** | Chosen, from version 6, since 0.5.0 refuses the key when it comes back. |
+| Refuse records as `Object` | | That refuses every generic queue. |
+
+A map is read as an earlier form only if the program's history has a record with its keys, and no other form could have them. Going by the classes alone would be wrong where the present form gained its new name in a later upgrade.
+
+**Wrong guess.** The new name was to be required with no vouch. But a constructor that starts to round needs a migration with the same names, and so does a record that takes another's place. Those only cost a refusal for maps of unknown origin.
+
+**What is left.** Two earlier forms that share a name, both from before this rule, still look alike in a promise's value. The dates and class names stay for such forms, and for version 5.
+
+## Changed tests
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `UntypedRecordsTest` | The four expected failures now use a migration that renames its component, as the rule demands. Two assert the migrated value, and two that the old value is under its old name. The other cases keep the shared name. The case of version 4's blueprints went with that version. |
+| `AddedComponentsTest`, `ReplacedTypesTest`, `SleepingObjectsTest`, `VersionsTest`, `WebUpgradeIT` | Their migrations keep names on purpose, so they give the new vouch. Their assertions about values are the same. |
