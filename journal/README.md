@@ -164,7 +164,11 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Sessions' names](session-names.md) | Freeing an expired session's name while a process may be on its way there |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
-| [Provenance](provenance.md) | Which record an unknown component belongs to, after a rollback |
+| [Rollbacks](rollbacks.md) | Why no version runs on a record that it partly knows, and `rollback --park` |
+| [Provenance](provenance.md) | How 0.5.0 guessed which record an unknown component belonged to, and why that failed |
+| [Constructors' loops](constructors-in-loops.md) | A vouch for any change that a loop around new work can reach |
+| [Names keep their meaning](names-keep-their-meaning.md) | Checking a record's migration, and where `"@form"` is shown |
+| [Conditions of a raise](conditions-of-a-raise.md) | What the raise to version 6 waits for, and where that is found |
 | [What migrations must prove](what-migrations-must-prove.md) | Making up for a constructor on every path |
 | [Untyped records](untyped-records.md) | Migrating what travels or rests without its type |
 | [Comparing requests](comparing-requests.md) | When a repeat of a key is the same request, another, or unknown |

@@ -1,5 +1,7 @@
 # Which record an unknown component belongs to
 
+Release 0.6.0 deleted this mechanism, and [refuses such a rollback](rollbacks.md). This page says how it worked up to 0.5.0.
+
 **Problem.** After a rollback the older code holds records with components that it cannot see. They are [kept by the record's identity](upgrades.md), but a program changes a record by making another. Components were
 [lost on the way to a step](bugs/step-stripped-a-component.md), and [given to the wrong record](bugs/row-inherited-a-component.md).
 
@@ -31,6 +33,6 @@ Their running jars and their rows are the same too. It is taken for a stranger, 
 
 A removed component has the same pair. A turn reads `Bill(payer = "ann")`, whose card was removed, and puts `Bill("bo")`. One program has corrected a name, and a rollback must show the card. Another has begun Bo's bill, and must not.
 
-Parking would be safe in the first two. But it would have to park every turn that reads such a row and saves a record of its class, so a rollback would stop every ledger. All are known issues.
+Parking would be safe in the first two. But it would have to park every turn that reads such a row and saves a record of its class, so a rollback would stop every ledger. All were known issues.
 
 **Checked** by `RandomHistoriesTest`: 300 seeds of 400 turns among three versions, against an array of whole records. `RandomRemovalsTest` adds removals, renamings and dropped tables.

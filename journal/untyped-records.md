@@ -30,6 +30,8 @@ Nodes agree on it only within a second, so a change of records waits that long b
 
 ## What it does not end
 
+Release 0.6.0 ends most of this by [a rule for names](names-keep-their-meaning.md).
+
 - Only something with the record's class can migrate it. A vat that returns a settled `Promise<T>` does. But a promise inside a result, one whose outcome the vat has not been told, a key's kept result, and a record
   that is kept as an `Object` are shown to the web in the form that wrote them. Showing `"@form"` would change what present callers get.
 - The history starts at cluster version 5, since 0.4.0's hosts refuse another argument to `install`.

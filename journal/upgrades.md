@@ -18,7 +18,7 @@ with another type would meet its old value.
 that had not, and be refused. So every kernel first gets the jar, and runs on it only the calls that the old version cannot
 read. `DeployTest` cuts a region off in between, and checks that no kernel switches and that the new method already works.
 
-**Rollback is never refused.** The same check in reverse would refuse nearly every rollback, since any added class or step
+**Rollback is not checked as an upgrade is.** Since 0.6.0 it is [refused across a saved record's components](rollbacks.md), which replaces "Unknown components" below. The same check in reverse would refuse nearly every rollback, since any added class or step
 might be in use. The first release tried a turn that could not read its state on the versions that ran before. That is gone:
 see below.
 

@@ -5,6 +5,8 @@ Each pair below gives the runtime the same objects and the same calls of its tab
 
 ## Another program's result after a rollback
 
+Since 0.6.0 this needs [`rollback --park`](rollbacks.md), which says that the step may park.
+
 The newer version added `fee` to `Quote`. After the rollback a step reads a result with a fee as a `Quote`.
 
 1. Another program always sent the fee, and the older version always ignored it. The step must run.

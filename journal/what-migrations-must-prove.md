@@ -22,7 +22,7 @@ One small interpreter follows all paths through the bytecode, and into the progr
 
 - **Fields and tables.** A migration must assign or fill each on every path that returns. A read does not count, nor another object's field, nor a lambda that may never run.
   A loop or a `forEach` counts if every round fills it, since that is how a map moves into a table, but [not for what the constructor is sure to fill](bugs/loops-and-inner-classes-passed-the-check.md). The value is the program's business.
-- **Work.** Each way from the constructor to a step or a call is counted. One under a condition or in a loop carries a fingerprint of the statements and constants that decide it.
+- **Work.** Each way from the constructor to a step or a call is counted. One under a condition or in a loop carries a fingerprint of [all the code that the constructor can reach](constructors-in-loops.md).
   A migration must start just what is new, since a copy of the whole constructor would start the old timers twice. A delay or an argument can change freely, as an old field's first value can.
 - **Records.** The constructor is followed with zero or nothing for the added component. It must not throw because of that, fill it from a clock or by chance, or fill it by other code than before.
 - **Exceptions.** One that vanishes is a removal. Looking for another in its place is a renaming.

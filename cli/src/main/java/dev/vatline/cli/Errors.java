@@ -1,5 +1,6 @@
 package dev.vatline.cli;
 
+import dev.vatline.node.migration.UnansweredException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -35,7 +36,9 @@ final class Errors {
     }
 
     static int reportFailure(Exception failure, CommandLine command) {
-        command.getErr().println("vatline: " + describe(failure));
+        command.getErr()
+                .println("vatline: "
+                        + (failure instanceof UnansweredException ? failure.getMessage() : describe(failure)));
         // Adds the stack, which is off since it buries the one line that an operator needs. Turn it on to report a bug.
         // Its gain was not measured. See journal/switches.md.
         if (System.getenv("VATLINE_DEBUG") != null) {

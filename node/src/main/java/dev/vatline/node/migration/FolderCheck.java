@@ -129,8 +129,7 @@ public final class FolderCheck {
         }
         programs.concerns().forEach(concern -> notes.add(concern.text()));
         if (isAskedFor && programs.concerns().stream().anyMatch(Concern::stopsInstalling)) {
-            throw new CannotMigrateException("a program in %s is not ready for this release.\n\n%s"
-                    .formatted(folder, String.join("\n\n", notes)));
+            throw new UnansweredException("a program is not ready for this release.", notes);
         }
         return notes;
     }

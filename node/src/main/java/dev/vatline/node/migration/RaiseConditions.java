@@ -60,8 +60,7 @@ public final class RaiseConditions {
     public Amendment.Raise meet(int version, List<String> vouched) {
         List<String> reasons = unanswered(vouched);
         if (!reasons.isEmpty()) {
-            throw new IllegalStateException(
-                    "the version was not raised, and nothing has changed.\n\n" + String.join("\n\n", reasons));
+            throw new UnansweredException("the version was not raised, and nothing has changed.", reasons);
         }
         waits.forEach(wait -> wait.run(probe));
         return new Amendment.Raise(version, vouched);
