@@ -45,6 +45,7 @@ class WorkloadReportTest {
             .regions("east")
             .nodesPerRegion(1)
             .replicas(1)
+            .development()
             .turnTimes(delivery -> Duration.ofMillis(delivery.vatName().startsWith("slow") ? 40 : 0))
             .start();
     private final Client client = world.client("east");
