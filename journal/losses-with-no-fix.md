@@ -89,13 +89,12 @@ The folders that are left are the same. An override must go on in the first, and
 
 ## Founding on nodes that have lost everything
 
-Every founder starts on an empty folder with its first configuration, and gets `init` with the first token, from a machine that has never seen the cluster.
+Every founder starts on an empty folder with its first configuration, and gets `init` with a node's key. No configuration has the cluster's `id`.
 
 1. The cluster is new.
-2. It has run, and perhaps revoked that token, and no volume is mounted.
+2. It has run, and no volume is mounted.
 
-It must be founded in the first, and not in the second. [A note on the operator's machine](bugs/init-founded-a-cluster-twice.md) parts them where there is one, and so does [a founder's note of the revocation](bugs/revoked-first-token-founded-a-cluster.md). A secret for `init` alone would keep the revoked token out,
-but would be just as impossible to revoke, and every installation would need another step. That was not built.
+It must be founded in the first, and not in the second. Only [an id in a configuration](founding.md#the-first-token-and-the-clusters-id) parts them.
 
 ## A move whose target restarts as it ends
 

@@ -18,7 +18,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| The audit log | `init` leaves no entry if its node dies between the founding and the answer. |
 | The console | A finished call that created a vat stays listed as waiting. |
 | `MoveFailed` | One said that its target did not answer, though that kernel kept its leader. Crashing or pausing the kernel with the vat's name at ten moments did not repeat it. |
 

@@ -10,3 +10,5 @@ Found by: a review of the project's known faults.
 A note beside the token's file would travel with it, but a token may come from the environment or a read-only mount. [Without the note](../losses-with-no-fix.md#founding-on-nodes-that-have-lost-everything), nothing can tell.
 
 **Tests.** `OperationsIT`.
+
+**Since 0.6.0** there is no note. [A node's key and the cluster's id](../founding.md#the-first-token-and-the-clusters-id) replace it.

@@ -9,3 +9,5 @@ Found by: an independent test on real nodes.
 **Fix.** It is saved as soon as the nodes agree to found, since they then go on without the command. A founding that a restart cuts short before its first election now needs `--again`.
 
 **Tests.** `OperationsIT`.
+
+**Since 0.6.0** there is no note. [A node's key and the cluster's id](../founding.md#the-first-token-and-the-clusters-id) replace it.

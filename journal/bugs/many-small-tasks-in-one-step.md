@@ -11,4 +11,6 @@ So no real node was in danger. But the kernel's own bound depended on the clock,
 
 **Fix.** `work` starts no further task once it has fetched 1,000 rows, of whatever kind the tasks are. Their order is unchanged. The other option was to check each task alone, which would have loosened the check.
 
+That count at first left out the rows that turns read, so a page of 200 copies for the audit log read 3,823 in one step (3 of 1,200 random runs). They count too, which `ManyTurnsTest` checks.
+
 **Test.** `BacklogsTest.aNewLeaderSpreadsManySmallTasksOverSeveralStepsThoughNoTimePasses`, which touched 6,068 rows in one step before. The seed passes at 69739fe7 with this change.

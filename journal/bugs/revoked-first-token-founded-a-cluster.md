@@ -13,4 +13,6 @@ A secret for `init` alone could not be revoked either. A date in the configurati
 
 **Cost.** The systemd unit has a second state folder. Starting over after the revocation needs a new first token. Machines without the note [cannot tell](../losses-with-no-fix.md#founding-on-nodes-that-have-lost-everything).
 
-**Tests.** `OneNodeIT.aRevokedFirstToken*`. `RevokedFirstTokenTest` loses whole machines, and is expected to fail.
+**Tests.** `OneNodeIT.aRevokedFirstToken*`. `RevokedFirstTokenTest` loses whole machines.
+
+**Since 0.6.0** there is no note. [A node's key and the cluster's id](../founding.md#the-first-token-and-the-clusters-id) replace it.
