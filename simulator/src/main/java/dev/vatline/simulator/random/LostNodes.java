@@ -255,7 +255,7 @@ final class LostNodes {
             List<Integer> doomed = pair.abandonment(new Health(reports)).kernels();
             for (int group : pair.groupsThatMustWait(reports)) {
                 if (!doomed.contains(group)) {
-                    world.await(operator.ask(new AdminRequest.OverrideGate(group)));
+                    world.await(operator.ask(Operator.losslessOverride(world, group)));
                 }
             }
         }

@@ -14,6 +14,7 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.node.backup.Backup;
@@ -23,6 +24,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
@@ -343,11 +345,18 @@ final class Operator {
                             .map(second.charter().map()::nameOf)
                             .toList()
                             .equals(List.of(dead.name()))) {
-                world.await(admin().ask(new AdminRequest.OverrideGate(replica.group())));
+                world.await(admin().ask(losslessOverride(world, replica.group())));
             }
         }
         awaitEveryGroup(dead);
         dead.restart();
+    }
+
+    /** It accepts no loss. No twin is running by now, so any empty replica, such as a move's newcomer, may count. */
+    static AdminRequest losslessOverride(World world, int group) {
+        List<String> names =
+                world.map().members().stream().map(ClusterMap.Member::name).toList();
+        return new AdminRequest.OverrideGate(group, new OverrideConsent(names, false));
     }
 
     private List<SimulatedNode> nodesWithReplicas() {
