@@ -267,7 +267,11 @@ public final class FaultSchedule {
         SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
         misclocked = culprit;
         Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);
-        during(() -> culprit.setClockError(error), () -> culprit.setClockError(Duration.ZERO));
+        during(() -> culprit.setClockError(error), () -> {
+            // The others may have been removed meanwhile.
+            hasMisledOnlyNode |= world.map().members().size() == 1;
+            culprit.setClockError(Duration.ZERO);
+        });
         if (random.nextBoolean()) {
             during(node::crash, node::restart);
         }
