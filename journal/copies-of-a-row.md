@@ -79,4 +79,5 @@ A view beside its collection in a row is refused, as it is in fields. So is a ra
 | `aChangeToTheOnlyCopy*`, and the case of `aChangeThatWouldBeLost*` that is X with a copying constructor | They are in `aLaterPutWins`. This is the one check that is weaker. X with a shared collection must still fail. |
 | `whateverAMapWouldKeep*` | `RandomCopiesTest` replaces it. It adds removals of items and explicit copies, reads the saved row, and leaves out no script. |
 | `SameAgainTest`'s three expected failures, and three cases of `aViewThatIsOnlyReadIsSaved` | The views and ranges must now be refused. `SharedRowsTest` has the sharing. |
+| `ViewsTest.anEmptyRange*`, and five kinds of `JdkViewsTest.aViewIsRefusedOnlyIf*` | Those ranges and reversed views must now be refused even if no field holds what they show. |
 | `PlainRecordsTest.oneThatOnlyChecks*` | Deleted with the mark that it tested, which only the excuses used. |

@@ -167,8 +167,8 @@ class ViewsTest {
     }
 
     @Test
-    void anEmptyRangeOfASortedSetIsSaved() {
-        assertThat(bench.ask(shop, "run", "empty tail")).isEqualTo("done");
+    void anEmptyRangeOfASortedSetIsRefusedForItsBoundsAndIsTakenForNoOtherFieldsView() {
+        assertThatThrownBy(() -> bench.ask(shop, "run", "empty tail")).hasMessageContaining("without its bounds");
     }
 
     @ParameterizedTest
