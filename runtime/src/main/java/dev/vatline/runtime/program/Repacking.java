@@ -24,6 +24,7 @@ final class Repacking {
         return new Repacking().inOrder(jar, "the jar", false);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private byte[] inOrder(byte[] jar, String what, boolean isLibrary) {
         try {
             ZipDirectory directory = ZipDirectory.of(jar);

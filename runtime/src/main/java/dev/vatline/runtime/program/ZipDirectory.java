@@ -47,12 +47,14 @@ final class ZipDirectory {
     /** In place of a size or an offset, it says that the extra field of Zip64 has that. */
     private static final int ELSEWHERE = -1;
 
+    private final byte[] file;
     private final ByteBuffer zip;
     private final List<Entry> entries = new ArrayList<>();
     private final int start;
 
-    private ZipDirectory(ByteBuffer zip, int start, int end, int prefixBytes) throws ZipException {
-        this.zip = zip;
+    private ZipDirectory(byte[] file, int start, int end, int prefixBytes) throws ZipException {
+        this.file = file;
+        this.zip = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
         this.start = start;
         int at = start;
         while (at < end) {
@@ -78,7 +80,7 @@ final class ZipDirectory {
                 long offset = is64 ? zip.getLong(end + 48) : Integer.toUnsignedLong(zip.getInt(end + 16));
                 boolean fits = size >= 0 && size <= end && offset >= 0 && offset <= end - size;
                 if (fits && (size == 0 ? offset == 0 : zip.getInt(end - (int) size) == CENTRAL)) {
-                    return new ZipDirectory(zip, end - (int) size, end, (int) (end - size - offset));
+                    return new ZipDirectory(bytes, end - (int) size, end, (int) (end - size - offset));
                 }
             }
         } catch (IndexOutOfBoundsException | ArithmeticException _) {
@@ -102,7 +104,7 @@ final class ZipDirectory {
                     || !names.add(entry.name)
                     || shortAt(at + 8) != entry.method
                     || !Arrays.equals(
-                            name, 0, name.length, zip.array(), at + LOCAL_BYTES, at + LOCAL_BYTES + shortAt(at + 26))) {
+                            name, 0, name.length, file, at + LOCAL_BYTES, at + LOCAL_BYTES + shortAt(at + 26))) {
                 return false;
             }
             boolean hasDescriptor = (shortAt(at + 6) & HAS_DESCRIPTOR) != 0;
@@ -121,7 +123,7 @@ final class ZipDirectory {
 
     /** It takes no more memory than the entry's stated size. */
     byte[] read(Entry entry) throws IOException {
-        InputStream packed = new ByteArrayInputStream(zip.array(), dataAt(entry.header), entry.packedBytes + 1);
+        InputStream packed = new ByteArrayInputStream(file, dataAt(entry.header), entry.packedBytes + 1);
         try (Inflater inflater = new Inflater(true)) {
             byte[] bytes = (entry.method == ZipEntry.STORED ? packed : new InflaterInputStream(packed, inflater))
                     .readNBytes(entry.sizeBytes);
@@ -138,7 +140,7 @@ final class ZipDirectory {
         if (zip.getInt(at) != CENTRAL) {
             throw new ZipException("its directory is broken");
         }
-        String name = new String(zip.array(), at + CENTRAL_BYTES, shortAt(at + 28), UTF_8);
+        String name = new String(file, at + CENTRAL_BYTES, shortAt(at + 28), UTF_8);
         int method = shortAt(at + 10);
         if ((shortAt(at + 8) & ENCRYPTED) != 0 || (method != ZipEntry.STORED && method != ZipEntry.DEFLATED)) {
             throw new ZipException(name + " is encrypted, or is packed in a way that Java cannot read");

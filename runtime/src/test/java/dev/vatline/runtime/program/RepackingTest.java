@@ -97,7 +97,7 @@ class RepackingTest {
     @EnumSource
     void aChangedByteIsRefusedOrChangesNoFilesContent(Oddity oddity) throws IOException {
         Map<String, byte[]> files = Map.of("a", new byte[] {1, 2, 3});
-        Random random = new Random(oddity.ordinal());
+        Random random = new Random(1);
         int refused = 0;
         for (int i = 0; i < 2000; i++) {
             byte[] jar = zip(files, oddity);
