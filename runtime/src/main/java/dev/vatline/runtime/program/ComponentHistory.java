@@ -119,9 +119,12 @@ public record ComponentHistory(Schema history) {
                 removed, added, blank, dropped, isClear ? Set.of() : names, !names.isEmpty(), mayBeInRows || !isClear);
     }
 
+    /** A migration that takes a removed field need not take all that was in it. */
     private boolean isLacked(String path, Part part, Map<String, Part> version) {
+        Part place = version.get(part.parent());
         return !version.containsKey(path)
-                && version.containsKey(part.parent())
+                && place != null
+                && !(place.is(Mark.MIGRATED) && part.is(Mark.REMOVED))
                 && !(part.role() == Role.COMPONENT ? isRemovedAlone(path) : isRemovedFromItsPlace(part));
     }
 

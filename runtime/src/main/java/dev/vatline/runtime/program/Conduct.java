@@ -59,6 +59,9 @@ public final class Conduct {
     /** The paths of records' forms whose migrations read a clock or draw a number. */
     final Set<String> varyingForms = new TreeSet<>();
 
+    /** The paths of all that it reads, in any form. */
+    final Set<String> paths = new TreeSet<>();
+
     /** The paths of records' present forms that cannot be told from an earlier one by their {@link FormNames}. */
     final Set<String> formsWithNoNewName = new TreeSet<>();
 
@@ -90,6 +93,7 @@ public final class Conduct {
                     builder.needsConstructor(type));
         }
         builder.records().forEach((record, paths) -> conduct.addRecord(record, paths, code));
+        conduct.paths.addAll(builder.parts().keySet());
         builder.recordsByPath().forEach((path, record) -> conduct.addNames(path, record, code));
         types.stream()
                 .limit(1)

@@ -49,6 +49,7 @@ public final class ConductCheck {
         after.classes.forEach(check::checkClass);
         after.components.forEach(check::checkComponent);
         after.varyingForms.forEach(check::checkVaryingForm);
+        upgrade.next().parts().forEach(check::checkReuse);
         after.formsWithNoNewName.forEach(check::checkNewName);
         after.changedComponents.forEach(check::checkMeaning);
         if (!allowRemovals) {
@@ -243,6 +244,17 @@ public final class ConductCheck {
         }
     }
 
+    /** An earlier form that an earlier release let take a removed name may keep it. */
+    private void checkReuse(String path, Part part) {
+        boolean mayHaveHadIt = before.paths.isEmpty() || before.paths.contains(path);
+        if (new ComponentHistory(upgrade.saved()).isSpent(path) && !(part.is(Mark.MIGRATED) && mayHaveHadIt)) {
+            problems.add(new Problem(
+                    path,
+                    path + " was removed, and saved records may still have an outdated value under its name:"
+                            + " give it another name"));
+        }
+    }
+
     private void checkNewName(String form) {
         if (isNew(form, before.formsWithNoNewName.contains(form))) {
             refuse(
@@ -268,10 +280,9 @@ public final class ConductCheck {
     }
 
     /** Whether this upgrade brings a fault to a record's present form. What an earlier release accepted may stay. */
-    @SuppressWarnings("ReferenceEquality")
     private boolean isNew(String form, boolean hadIt) {
         boolean isPlaceKnown = saved(form.substring(0, form.lastIndexOf('#'))) != null;
-        return isPlaceKnown && (saved(form) == null || (before != Conduct.UNKNOWN && !hadIt));
+        return isPlaceKnown && (saved(form) == null || (!before.paths.isEmpty() && !hadIt));
     }
 
     private void checkExceptions() {
