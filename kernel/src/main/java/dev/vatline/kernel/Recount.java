@@ -34,6 +34,7 @@ public final class Recount {
             problems.addAll(VatTally.checkSizes(rows, tally));
         });
         problems.addAll(tally.problems());
+        problems.addAll(VatTally.checkFailures(kernels));
         return problems;
     }
 }

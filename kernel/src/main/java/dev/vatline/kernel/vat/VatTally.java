@@ -10,6 +10,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
 
 /** What vats have saved, for a recount. */
@@ -86,6 +88,26 @@ public final class VatTally {
                         Mail.Due _ -> {}
             }
         });
+    }
+
+    /** The failures that are listed in another kernel than their vat's, and the index's rows that lead to none. */
+    public static List<String> checkFailures(Map<Integer, ? extends Rows> kernels) {
+        Map<Long, Integer> homes = new HashMap<>();
+        kernels.forEach((kernel, rows) -> Space.VATS.forEach(rows, (key, _) -> homes.put(key.major(), kernel)));
+        List<String> problems = new ArrayList<>();
+        new TreeMap<>(kernels).forEach((kernel, rows) -> {
+            Set<Long> indexed = new TreeSet<>();
+            Space.OWNED_FAILURES.forEach(rows, (_, in) -> indexed.add(in.name()));
+            Space.FAILURES.forEach(rows, (key, in) -> {
+                long vat = Failures.Row.read(in).vat();
+                if (indexed.remove(key.minor())
+                        && !homes.getOrDefault(vat, kernel).equals(kernel)) {
+                    problems.add(Names.show(vat) + " has left a failure in kernel " + kernel);
+                }
+            });
+            indexed.forEach(id -> problems.add(Names.show(id) + " is a vat's failure, and is not listed"));
+        });
+        return problems;
     }
 
     /** What is wrong with the counters of what vats have saved. Their kernel must have been {@linkplain #read read}. */

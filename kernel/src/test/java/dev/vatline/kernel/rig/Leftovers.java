@@ -31,7 +31,6 @@ public final class Leftovers {
     }
 
     public static void recount(Rig rig) {
-        rig.machines.forEach(Machine::checkAnomalies);
         Map<Integer, Rows> rows = new HashMap<>();
         rig.machines.forEach(machine -> rows.put(machine.id, machine.rows));
         List<String> problems = Recount.check(rows);

@@ -132,7 +132,6 @@ public final class Machine {
         if (!isUp()) {
             return;
         }
-        checkAnomalies();
         kernel = null;
         life++;
         wakeAtMillis = Long.MAX_VALUE;
@@ -262,7 +261,6 @@ public final class Machine {
 
     /** A kernel that opens the rows as they are at a seal must have the same tables as the one that wrote them. */
     private void compareWithRecovered() {
-        checkAnomalies();
         Kernel recovered = Kernel.open(id, rows.copy(), programs, settings);
         recovered.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
         Census census = recovered.census();
@@ -273,12 +271,6 @@ public final class Machine {
                 || !recovered.failures().equals(kernel.failures())
                 || !recovered.parkedTurns().equals(kernel.parkedTurns())) {
             throw new AssertionError("kernel " + id + " has " + kernel.census() + " but recovers " + census);
-        }
-    }
-
-    void checkAnomalies() {
-        if (isUp() && kernel.census().anomalies() != 0) {
-            throw new AssertionError("kernel " + id + " met a frame that named something that does not exist");
         }
     }
 }

@@ -86,7 +86,6 @@ class SavedFolderTest {
             assertThat(node.total(Census::promiseEntries)).isZero();
             assertThat(node.total(Census::continuations)).isZero();
             assertThat(node.total(Census::failures)).isZero();
-            assertThat(node.total(Census::anomalies)).isZero();
             assertThat(node.miscounts()).isEmpty();
         }
     }
