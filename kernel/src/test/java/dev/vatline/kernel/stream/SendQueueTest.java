@@ -77,6 +77,6 @@ class SendQueueTest {
     }
 
     private static Bundle bundle(long sequence) {
-        return new Bundle(sequence, 1, new byte[1], List.of());
+        return new Bundle(sequence, 1, new byte[2], List.of());
     }
 }

@@ -1,10 +1,10 @@
 package dev.vatline.simulator.fuzz;
 
-import dev.vatline.kernel.ImpossibleFrameException;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.ImpossibleFrameException;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Settings;
