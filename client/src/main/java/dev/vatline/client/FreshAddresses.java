@@ -10,27 +10,27 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.function.Function;
-import org.slf4j.LoggerFactory;
 
 /**
  * Looks a node's name up past the JVM's cache, which would lose a node that has moved for 30 s. An application has usually fixed
  * that time with a lookup of its own, before a client could shorten it, and no public method passes the cache.
  */
 record FreshAddresses(MethodHandle resolver) implements Function<String, List<InetAddress>> {
-    /** It uses the cache after all if the process has chosen how long to keep answers. */
+    /** A process that has chosen how long to keep answers gets what it chose. */
     static Function<String, List<InetAddress>> unlessChosen() {
-        if (HostNames.hasChosenHowLongToKeep()) {
-            return HostNames::addressesOf;
-        }
+        return HostNames.hasChosenHowLongToKeep() ? HostNames::addressesOf : through("getAddressesFromNameService");
+    }
+
+    /** @throws IllegalStateException if this JDK has no such method behind its cache */
+    static FreshAddresses through(String method) {
         try {
             var type = MethodType.methodType(InetAddress[].class, String.class);
-            return new FreshAddresses(JdkFields.lookupIn(InetAddress.class)
-                    .findStatic(InetAddress.class, "getAddressesFromNameService", type));
+            return new FreshAddresses(
+                    JdkFields.lookupIn(InetAddress.class).findStatic(InetAddress.class, method, type));
         } catch (ReflectiveOperationException laterJdk) {
-            LoggerFactory.getLogger(FreshAddresses.class)
-                    .warn(
-                            "To follow a node to a new address at once on this JDK, start Java with -Dsun.net.inetaddr.ttl=2");
-            return HostNames::addressesOf;
+            throw new IllegalStateException(
+                    "the client cannot pass this JDK's cache of host names: start Java with -Dsun.net.inetaddr.ttl=2",
+                    laterJdk);
         }
     }
 

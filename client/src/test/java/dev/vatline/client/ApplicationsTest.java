@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.vatline.api.Remote;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.net.InetAddress;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,17 +39,20 @@ class ApplicationsTest {
 
     @Test
     void aNodesNewAddressIsFoundThoughTheApplicationHasLookedUpItsOldOne(@TempDir Path folder) throws IOException {
-        Process application = new ProcessBuilder(
-                        ProcessHandle.current().info().command().orElseThrow(),
-                        "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Application.class.getName())
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start();
+        assertThat(addressesFound(folder)).containsExactly("[]", "[node.test/127.0.0.3]", "true");
+    }
 
-        assertThat(new String(application.getInputStream().readAllBytes(), UTF_8).lines())
-                .containsExactly("[]", "[node.test/127.0.0.3]", "true");
+    @Test
+    void anApplicationThatChoseHowLongToKeepAddressesGetsItsCache(@TempDir Path folder) throws IOException {
+        assertThat(addressesFound(folder, "-Dsun.net.inetaddr.ttl=-1"))
+                .containsExactly("[node.test/127.0.0.2]", "[node.test/127.0.0.2]", "true");
+    }
+
+    @Test
+    void aJdkWithNoWayPastItsCacheIsRefusedWithTheOptionToSet() {
+        assertThatIllegalStateException()
+                .isThrownBy(() -> FreshAddresses.through("removedInALaterJdk"))
+                .withMessageContaining("-Dsun.net.inetaddr.ttl=2");
     }
 
     @Test
@@ -58,5 +64,21 @@ class ApplicationsTest {
                 Configuration.empty().resolve(ModuleFinder.of(api), ModuleFinder.ofSystem(), Set.of("vatline.api"));
 
         assertThat(modules.findModule("jdk.unsupported")).isPresent();
+    }
+
+    private static List<String> addressesFound(Path folder, String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Djdk.net.hosts.file=" + folder.resolve("hosts"),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Application.class.getName()));
+        command.addAll(1, List.of(options));
+        Process application = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        return new String(application.getInputStream().readAllBytes(), UTF_8)
+                .lines()
+                .toList();
     }
 }
