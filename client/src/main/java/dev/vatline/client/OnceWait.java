@@ -5,6 +5,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Values;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -47,8 +48,8 @@ final class OnceWait {
         try {
             List<Held> promises = request.awaitable();
             if (promises.stream().anyMatch(Held::isUnsettled)) {
-                request.stageDecisions().forEach(session.scope::submit);
-                refuseOwn(promises);
+                Map<OwnPromise, Draft> stages = request.stageDecisions();
+                promises.forEach(promise -> unblock(promise, stages));
                 promises.forEach(this::await);
             }
             Lookup.awaitedBy(promises).forEach(this::await);
@@ -65,13 +66,19 @@ final class OnceWait {
         }
     }
 
-    private void refuseOwn(List<Held> promises) {
-        for (Held promise : promises) {
-            if (OwnPromise.isLeftTo(request.caller, promise)) {
-                throw new IllegalStateException(
-                        "once would wait for a promise that this thread has made and not decided:"
-                                + " decide it first, or await it if another thread will. Nothing was sent");
-            }
+    /**
+     * Sends the decisions that a promise needs of stages that completed in the block. Any other stays behind the block's calls,
+     * since it may be the answer that says that they were made.
+     */
+    private void unblock(Held promise, Map<OwnPromise, Draft> stages) {
+        OwnPromise needed = OwnPromise.undecidedFor(promise);
+        while (needed != null && stages.containsKey(needed)) {
+            session.scope.submit(stages.remove(needed));
+            needed = OwnPromise.undecidedFor(promise);
+        }
+        if (needed != null && needed.isMadeBy(request.caller)) {
+            throw new IllegalStateException("once would wait for a promise that this thread has made and not decided:"
+                    + " decide it first, or await it if another thread will. Nothing was sent");
         }
     }
 

@@ -131,6 +131,38 @@ class AnswersFollowSendsTest extends ClientTestBase {
         assertThat(client.await(client.once("key", () -> theirBank.echo(code)))).isEqualTo(7);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anAnswerFollowsARequestThatWaitedForItsTarget(Kind kind) {
+        Promise<Long> answer = call(kind, _ -> client.promise(stage));
+        Desk unresolved = theirBank.next();
+        world.after(A_WHILE, () -> account.resolver().resolve(ann));
+        var _ = client.once("key", () -> unresolved.note(500));
+        stage.complete(7L);
+
+        assertFollowsTheBooking(answer);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anAnswerFollowsAWaitingRequestWhoseBlockCompletesItsStage(Kind kind) {
+        Promise<Long> answer = call(kind, _ -> client.promise(stage));
+        Desk unresolved = theirBank.next();
+        List<Boolean> wasAnswered = new ArrayList<>();
+        world.after(A_WHILE, () -> {
+            wasAnswered.add(answer.isSettled());
+            account.resolver().resolve(ann);
+        });
+        var _ = client.once("key", () -> {
+            Promise<Integer> booked = unresolved.note(500);
+            stage.complete(7L);
+            return booked;
+        });
+
+        assertThat(wasAnswered).containsExactly(false);
+        assertFollowsTheBooking(answer);
+    }
+
     @Test
     void aCrashAfterAnAnswerLosesNoCallThatFollowedARetry() {
         world.after(Duration.ofMinutes(2), () -> account.resolver().resolve(ann));

@@ -213,6 +213,8 @@ class EarlyRequestsTest extends ClientTestBase {
 
         assertFails(() -> client.await(client.once("key", () -> counter.count(desks))), UNKNOWN, "KeyReused");
         assertThat(client.await(counter.count(Set.of()))).isEqualTo(2);
+        restart();
+        assertFails(() -> client.await(client.resultOf("key", Integer.class)), UNKNOWN, "NotAllowed");
     }
 
     @Test

@@ -265,6 +265,22 @@ class OnceWaitsTest extends ClientTestBase {
                 .isEqualTo(3);
     }
 
+    @Test
+    void stagesThatItsTargetNeedsMayCompleteInsideItsBlock() {
+        var first = new CompletableFuture<Desk>();
+        var second = new CompletableFuture<Desk>();
+        Desk payee = client.promise(first).as(Desk.class).another();
+        Desk between = client.promise(second).as(Desk.class);
+
+        Promise<Integer> result = client.once("key", () -> {
+            second.complete(cy);
+            first.complete(between);
+            return payee.note(1);
+        });
+
+        assertThat(client.await(result)).isOne();
+    }
+
     private Promise<Integer> noteAtBoth(Duration timeout) {
         return client.once("key", timeout, () -> {
             cy.tell(1);
