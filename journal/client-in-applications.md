@@ -11,7 +11,9 @@ The JVM keeps a name's address for 30 s, and reads that setting at its first loo
 | Tell users to set the property at launch | The default would stay wrong. |
 | Netty's own resolver | It passes by the system's resolver too, and so by names that only that knows. |
 | Vary the name's letter case, which the cache tells apart | Short names have few variants, and some resolvers tell them apart too. |
-| **Call the method behind the JVM's cache** | Chosen. It is not public, so the client reaches it as `JdkFields` reaches collections' fields. On a JDK that lacks it, the client uses the cache and logs the option to set. |
+| **Call the method behind the JVM's cache** | Chosen. It is not public, so the client reaches it as `JdkFields` reaches collections' fields. It is the system's resolver, or the application's own provider, with nothing changed but the cache. |
+
+On a JDK that lacks the method, `connect` refuses and names the launch option, as `JdkFields` does. The first version fell back to the cache with a warning, which would have brought the bug back in a path that nothing ran.
 
 The client now changes no setting of its JVM. Nodes own theirs, and set the 2 s first. A local cluster's nodes had not.
 
@@ -20,6 +22,9 @@ The client now changes no setting of its JVM. Nodes own theirs, and set the 2 s 
 Values need `jdk.unsupported`. A program on the class path has it, but a modular one has only what some module requires, and jars with no descriptor require nothing.
 Loading it on first need would only have put the failure off until the first `LinkedHashMap`. So the API's jar, which every application requires, has a descriptor that requires it.
 The other jars state in their manifests the names that they had from their files.
+
+Netty's and SLF4J's jars have descriptors, so on the module path they are resolved only if something requires them. Such an application fails with `NoClassDefFoundError` unless it adds them, as the manual says.
+Descriptors for the client and the four modules below it would end that, and would also allow `jlink`.
 
 ## Closing on an interrupted thread
 

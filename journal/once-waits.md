@@ -33,7 +33,7 @@ A program of 0.5.0 could decide the promise after `once` had returned. That thre
 - A timeout throws. A failed promise would let the thread go on to send calls that were meant to follow the request.
 
 A promise of the client's own that is only passed is not waited for, since a program may decide it from the result. What it has already been decided with is waited for.
-So decisions are now noted as they are submitted, on the program's thread. A stage that completes inside the block has its decision sent ahead, or the block would wait for its own step.
+So decisions are now noted as they are submitted, on the program's thread. A stage that completes inside the block has its decision sent ahead if a promise that `once` waits for is that stage's, a call on it or a forward to it. Otherwise the block would wait for its own step.
 
 ## `resultOf`
 
@@ -78,3 +78,25 @@ They found no bug in 1,579 runs. Their first failures were wrong guesses at the 
 | `RandomRetriesTest` | It no longer pauses for early requests between processes, which is stricter. |
 | `DecidedPromisesTest`, `PromisedValuesTest` | An expected failure of each passes. A forwarded promise that never settles is now a timeout that saves no key. The case of an early request whose client lived is gone with that code. |
 | `CloseTest.eachOfSeveralOpenSaveds*` | Paused nodes keep the first `saved()` open, where a held request did. |
+
+## Second reading
+
+This is an independent reading, by a model.
+
+**One loss, now fixed.** A `once` that had to wait sent the decisions of *all* stages that completed in its block ahead. If such a stage was a worker's answer, the service got the answer while the request still waited, and a crash lost the request.
+0.5.0 had sent the request early for that answer. Now only the decisions that the wait is known to need go ahead. A vat's promise that depends on such a stage through an argument ends in the timeout, which loses nothing.
+
+**On three real nodes:**
+
+- 24 threads made 1,440 payments through slow promises, each at least twice. They met 356 interrupts, 499 timeouts and 219 released references, their client was closed and replaced, and a node was killed. Each payment ran once, and every retry and `resultOf` gave its first result.
+- Fourteen kinds of key, with lanes, sets of promises, forwards and stages, were saved by each release's client and retried by the other's. Thirteen matched. A promise that is forwarded to an unsettled one gives `UNKNOWN` if either attempt is 0.5.0's, as it does between two of 0.5.0's.
+
+| Changed tests | Verdict |
+|---|---|
+| `AnswersFollowSendsTest` | It was weaker. Its bookings got their targets inside the block, so none of them waited. Two new cases wait, and one of those found the loss. |
+| `OnceWaitsTest`, `EarlyRequestsTest` | As strict. The cases that went need a request that is held in the client. `resultOf`'s refusal had no test, and now has one. |
+| `OnceTest`, `OrderBehindRepeatsTest`, `CloseTest`, `RandomArgumentsTest` | As strict. The processes that now die in the wait had sent nothing before either. |
+| `DecidedPromisesTest`, `RandomRetriesTest` | Stricter. |
+| `PromisedValuesTest` | Its expected failure went with early sending, and remains a bug of 0.5.0's client. |
+
+The four rows that left the known issues were fixed for this release's client, and none went to the failure model. The hang ends in an error after five minutes, since a promise that needs the skipped call looks like a slow one.
