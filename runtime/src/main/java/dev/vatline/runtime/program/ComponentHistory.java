@@ -81,7 +81,7 @@ public record ComponentHistory(Schema history) {
 
     /** What one version must know of the others, given the names of all the components that any has had. */
     public OtherVersions seenBy(byte[] jar, LoadedProgram program, Set<String> names) {
-        SchemaBuilder running = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
+        SchemaBuilder running = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()));
         program.durableTypes().forEach(running::addClass);
         Map<String, Part> own = running.parts();
         Set<String> removed = new HashSet<>();

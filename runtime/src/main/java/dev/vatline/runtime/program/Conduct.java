@@ -82,7 +82,7 @@ public final class Conduct {
         Map<String, ClassModel> models = jar.classesOfVats();
         CodeReach code = new CodeReach(models);
         Conduct conduct = new Conduct();
-        SchemaBuilder builder = new SchemaBuilder(code, types);
+        SchemaBuilder builder = new SchemaBuilder(code);
         for (ObjectType type : types) {
             builder.addClass(type);
             conduct.addClass(

@@ -50,7 +50,7 @@ public record RecordHistory(Map<String, List<EarlierForm>> byClass) {
         private final Map<String, RecordShape> byClass = new HashMap<>();
 
         public Records(byte[] jar, LoadedProgram program) {
-            found = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()), program.durableTypes());
+            found = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()));
             program.durableTypes().forEach(found::addClass);
             found.records()
                     .keySet()

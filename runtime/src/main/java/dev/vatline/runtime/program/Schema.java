@@ -117,7 +117,7 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
     /** Of a jar and its durable classes. */
     public static Schema of(byte[] jar, Collection<ObjectType> types) {
         CodeReach code = new CodeReach(new Jar(jar).programClasses());
-        SchemaBuilder builder = new SchemaBuilder(code, types);
+        SchemaBuilder builder = new SchemaBuilder(code);
         types.forEach(builder::addClass);
         return new Schema(builder.parts(), SignatureReader.read(code, types), true);
     }

@@ -18,7 +18,6 @@ import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -42,7 +41,7 @@ final class SchemaBuilder {
     private static final int MAX_PARTS = 30_000;
 
     private final CodeReach code;
-    private final Collection<ObjectType> types;
+
     private final Map<RecordShape, List<String>> records = new LinkedHashMap<>();
     private final Map<String, RecordShape> recordsByPath = new HashMap<>();
     private final Map<String, Class<?>> classesByForm = new HashMap<>();
@@ -59,9 +58,8 @@ final class SchemaBuilder {
     /** How many results enclose the current part. */
     private int results;
 
-    SchemaBuilder(CodeReach code, Collection<ObjectType> types) {
+    SchemaBuilder(CodeReach code) {
         this.code = code;
-        this.types = types;
     }
 
     NavigableMap<String, Part> parts() {
