@@ -184,10 +184,15 @@ public final class OverrideCommand implements Callable<Integer> {
     /** Returns why it failed, if it did. */
     private static Optional<String> expel(
             int group, List<Integer> nodes, AdminReply.Reports status, Cluster cluster, Consumer<String> out) {
-        if (nodes.isEmpty()) {
+        // One that takes part by now may only have missed a question.
+        List<String> names = new OverrideVerdict(group, status)
+                .absent().stream()
+                        .filter(nodes::contains)
+                        .map(status.map()::nameOf)
+                        .toList();
+        if (names.isEmpty()) {
             return Optional.empty();
         }
-        List<String> names = nodes.stream().map(status.map()::nameOf).toList();
         String who = String.join(", ", names);
         if (status.clusterVersion() < Versions.V6) {
             out.accept("Before cluster version 6 nothing removes %s from %s. Never start that folder again."

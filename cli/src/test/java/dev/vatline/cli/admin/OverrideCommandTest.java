@@ -113,6 +113,19 @@ class OverrideCommandTest {
         assertThat(said).containsExactly("Already serving: kernel 0.", "Removed east-2 from kernel 0 for good.");
     }
 
+    @Test
+    void aNodeThatTakesPartAfterAllIsNotRemoved() throws InterruptedException {
+        loseASecondDisk();
+
+        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, (group, consent) -> {
+            world.heal();
+            world.run(Duration.ofSeconds(5));
+            return askToOverride(group, consent);
+        });
+
+        assertThat(said).contains("Already serving: kernel 0.").noneMatch(line -> line.startsWith("Removed"));
+    }
+
     private void loseASecondDisk() {
         world.node("east-1").destroy();
         world.node("east-1").restart();
