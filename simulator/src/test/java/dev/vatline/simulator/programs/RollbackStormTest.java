@@ -41,9 +41,9 @@ class RollbackStormTest {
     private static final String SOURCE = """
             package app; import dev.vatline.api.*; import java.util.*;
             interface Books extends Remote { Promise<String> run(String verb, int key, int other); }
-            %s
+            RECORD
             class Vat extends Durable<Void> implements Books {
-              final Table<Integer, Account> accounts = table(); %s
+              final Table<Integer, Account> accounts = table(); FIELD
               public Promise<String> run(String verb, int key, int other) {
                 if (verb.equals("RESET")) {
                   accounts.put(key, Account.of(0, 0));
@@ -93,7 +93,8 @@ class RollbackStormTest {
     static void compile(@TempDir Path builds) {
         List<String> records = List.of(PLAIN, PLAIN, WITH_HOLDS, MIGRATED);
         for (int version = 1; version <= records.size(); version++) {
-            String source = SOURCE.formatted(records.get(version - 1), version > 1 ? "long limit = 5;" : "");
+            String source = SOURCE.replace("RECORD", records.get(version - 1))
+                    .replace("FIELD", version > 1 ? "long limit = 5;" : "");
             JARS.add(SourceJars.compile(source.replace("VERSION", String.valueOf(version)), builds));
         }
     }

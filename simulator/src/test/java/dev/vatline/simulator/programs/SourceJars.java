@@ -12,7 +12,7 @@ import java.util.spi.ToolProvider;
 public final class SourceJars {
     private SourceJars() {}
 
-    /** @param builds a folder to work in */
+    /** Works in a new folder inside {@code builds}. */
     public static byte[] compile(String source, Path builds) {
         try {
             Path home = Files.createTempDirectory(builds, "version");
