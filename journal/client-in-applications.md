@@ -23,6 +23,8 @@ Values need `jdk.unsupported`. A program on the class path has it, but a modular
 Loading it on first need would only have put the failure off until the first `LinkedHashMap`. So the API's jar, which every application requires, has a descriptor that requires it.
 The other jars state in their manifests the names that they had from their files.
 
+An enum that was not public was refused in any named module, since "named" had stood for "the JDK's". That also stopped the test kit on the module path, whose own rows have such enums.
+
 Netty's and SLF4J's jars have descriptors, so on the module path they are resolved only if something requires them. Such an application fails with `NoClassDefFoundError` unless it adds them, as the manual says.
 Descriptors for the client and the four modules below it would end that, and would also allow `jlink`.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.vatline.api.Remote;
+import dev.vatline.values.EnumShape;
 import java.io.IOException;
 import java.lang.module.Configuration;
 import java.lang.module.ModuleFinder;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,6 +66,23 @@ class ApplicationsTest {
                 Configuration.empty().resolve(ModuleFinder.of(api), ModuleFinder.ofSystem(), Set.of("vatline.api"));
 
         assertThat(modules.findModule("jdk.unsupported")).isPresent();
+    }
+
+    @Test
+    void anEnumThatIsNotPublicIsAValueInAnOpenModule(@TempDir Path folder) throws IOException, ClassNotFoundException {
+        Path module = Files.writeString(folder.resolve("module-info.java"), "open module shop {}");
+        Path side = Files.writeString(folder.resolve("Side.java"), "package shop; enum Side { BUY }");
+        ToolProvider.findFirst("javac")
+                .orElseThrow()
+                .run(System.out, System.err, "-d", folder.toString(), module.toString(), side.toString());
+        ModuleLayer boot = ModuleLayer.boot();
+        Configuration modules =
+                boot.configuration().resolve(ModuleFinder.of(folder), ModuleFinder.of(), Set.of("shop"));
+        Class<?> type = boot.defineModulesWithOneLoader(modules, getClass().getClassLoader())
+                .findLoader("shop")
+                .loadClass("shop.Side");
+
+        assertThat(EnumShape.of(type).constant("BUY")).hasToString("BUY");
     }
 
     private static List<String> addressesFound(Path folder, String... options) throws IOException {

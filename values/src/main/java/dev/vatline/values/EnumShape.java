@@ -23,7 +23,8 @@ public final class EnumShape implements Shape {
         for (Field field : type.getDeclaredFields()) {
             if (field.isEnumConstant()) {
                 String name = SavedNames.of(field, field.getName());
-                field.setAccessible(!type.getModule().isNamed());
+                // The JDK's private enums are no values, even in a process that has opened their packages.
+                var _ = type.getClassLoader() != null && field.trySetAccessible();
                 if (constants.put(name, field) != null) {
                     throw ValueException.unsupported(describe() + " has two constants that are saved as " + name);
                 }
