@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.runtime.vat.Contents.Container;
+import dev.vatline.values.Parts;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,12 +79,7 @@ final class RowCopies {
      * Nothing shows which a program means.
      */
     void gotWithSharing(Object value, Supplier<String> row) {
-        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        for (Container container : Contents.of(value).containers()) {
-            if (!seen.add(container.object())) {
-                shared.add(new Shared(container, row));
-            }
-        }
+        repeatsIn(Stream.of(value)).forEach(container -> shared.add(new Shared(container, row)));
     }
 
     /** Notes that a table has said that it has no such row. */
@@ -123,15 +119,19 @@ final class RowCopies {
     private void replace(Row row, Contents put, @Nullable Object updated) {
         Twins twins = row.twins == null ? new Twins(row.put, this::wasReturned) : row.twins;
         row.twins = twins;
+        // The function of update may have put its own row, as by an update of a payee who is the payer.
+        boolean isOvertaken = updated != null
+                && row.got.stream().noneMatch(copy -> copy.value() == updated)
+                && twins.isChanged(updated);
         if (!row.got.isEmpty()) {
             twins.read(row.got);
             row.got = List.of();
         }
-        if (twins.wouldUndoAChange(put)) {
+        if (isOvertaken || twins.wouldUndoAChange(put)) {
             throw new ValueException(
                     ValueException.Kind.UNSAVED_CHANGE,
                     "two copies of one row of table " + row.table
-                            + " were changed and put, so the first change would be lost: use update");
+                            + " were changed and put, so the first change would be lost: use one update after another");
         }
         twins.put(put, updated);
     }
@@ -140,7 +140,7 @@ final class RowCopies {
      * Throws if a value was changed and its row was not. A program may go on using a collection that it has put, if it saves it
      * again in another row or in a field. It may also empty one, unless a table returned it and a map's value would be emptied too.
      */
-    void requireSaved(Supplier<Stream<@Nullable Object>> fields) {
+    void requireSaved(Supplier<Stream<LiveObject>> objects) {
         for (Shared each : shared) {
             if (each.container.hasChanged()) {
                 throw ValueException.unsupported(each.row.get()
@@ -148,6 +148,10 @@ final class RowCopies {
                         + " new ArrayList<>(it), and put that in each place that should have the change");
             }
         }
+        if (!shared.isEmpty()) {
+            objects.get().forEach(this::requireNoSharingFromRows);
+        }
+        Supplier<Stream<@Nullable Object>> fields = () -> objects.get().flatMap(LiveObject::fields);
         for (Map<byte[], Row> rows : tables.values()) {
             for (Row row : rows.values()) {
                 for (Contents copy : row.got) {
@@ -170,6 +174,25 @@ final class RowCopies {
                 }
             }
         }
+    }
+
+    /** Fields keep their sharing and may be changed, so a later turn could change both places unnoticed. */
+    private void requireNoSharingFromRows(LiveObject object) {
+        Set<Object> repeated = Contents.objectsOf(repeatsIn(object.fields()));
+        for (Shared each : shared) {
+            if (repeated.contains(each.container.object()) && Parts.canChange(each.container.object())) {
+                throw ValueException.unsupported(each.row.get()
+                        + " holds one collection or array in two places, and the turn saved both in fields: give"
+                        + " each place its own copy, such as new ArrayList<>(it)");
+            }
+        }
+    }
+
+    /** Each later place of a container that some values hold more than once. */
+    private static Stream<Container> repeatsIn(Stream<@Nullable Object> values) {
+        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        return values.flatMap(value -> Contents.of(value).containers().stream())
+                .filter(container -> !seen.add(container.object()));
     }
 
     private boolean isAnyLost(

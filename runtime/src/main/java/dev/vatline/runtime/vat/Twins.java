@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,18 +93,26 @@ final class Twins {
         }
     }
 
-    /** Whether it has a changed twin that lacks a change which was put. A payment to oneself changes two copies, and puts both. */
+    /**
+     * Whether it has parts of a copy that was changed, and that lacks a change which was put. A payment to oneself changes two copies,
+     * perhaps the debits of one and the credits of the other, and puts both.
+     */
     boolean wouldUndoAChange(Contents put) {
-        for (Container container : put.containers()) {
-            Twin twin = twins.get(keyOf(container));
-            if (twin != null
-                    && twin.upTo < twin.group.changedAt
-                    && twin.container.hasChanged()
-                    && wasReturned.test(container)) {
-                return true;
-            }
-        }
-        return false;
+        List<Twin> known = put.containers().stream()
+                .map(container -> twins.get(keyOf(container)))
+                .filter(Objects::nonNull)
+                .toList();
+        Set<Contents> outdated = known.stream()
+                .filter(twin -> twin.upTo < twin.group.changedAt && wasReturned.test(twin.container))
+                .map(twin -> twin.copy)
+                .collect(Collectors.toSet());
+        return known.stream().anyMatch(twin -> outdated.contains(twin.copy) && twin.container.hasChanged());
+    }
+
+    /** Whether a copy has a change that no put has seen, and was never put itself. */
+    boolean isChanged(Object copy) {
+        return twins.values().stream()
+                .anyMatch(twin -> twin.copy.value() == copy && twin.putAt == 0 && twin.container.hasChanged());
     }
 
     /**
@@ -111,7 +121,8 @@ final class Twins {
      * @param updated the copy that {@link RowTable#update} gave to the function whose result is put
      */
     void put(Contents put, @Nullable Object updated) {
-        replaced.addAll(places);
+        // A collection with no twin is an only copy, so a long series of puts has nothing to judge again.
+        places.stream().filter(group -> group.members.size() > 1).forEach(replaced::add);
         places = groupsOf(put);
         places.forEach(replaced::remove);
         if (put.value() != null) {

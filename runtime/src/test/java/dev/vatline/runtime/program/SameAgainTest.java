@@ -74,6 +74,8 @@ class SameAgainTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             SortedMap<Long, Long> m;                         | m = new TreeMap<>(new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).tailMap(2L)); | m.put(1L, 1L) + ' ' + m | null {1=1, 3=3}
             Table<Long, Set<Long>> t = table();              | t.put(1L, new TreeSet<>(new TreeSet<>(Set.of(1L, 3L)).headSet(2L)));    | t.get(1L) | [1]
+            SortedMap<Long, Long> m;                         | m = Collections.emptySortedMap();                                       | m         | {}
+            Table<Long, SortedSet<Long>> t = table();        | t.put(1L, Collections.emptySortedSet());                                | t.get(1L) | []
             Table<Long, Set<Long>> t = table();              | t.put(1L, new TreeMap<>(Map.of(1L, 1L, 3L, 3L)).keySet());              | t.get(1L) | [1, 3]
             Table<Long, List<Long>> t = table();             | t.put(1L, new ArrayList<>(List.of(1L, 2L, 3L)).subList(0, 2).reversed()); | t.get(1L) | [2, 1]
             Table<Long, Feed.Slot<Two<Map<Long, Long>, Set<Long>>>> t = table(); | var m = new HashMap<>(Map.of(1L, 5L)); Feed.append(t, new Two<>(m, m.keySet())); | t.read(t.all(), 9).rows().toString().contains('other=[1]') | true

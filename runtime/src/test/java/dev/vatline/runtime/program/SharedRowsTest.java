@@ -13,6 +13,7 @@ class SharedRowsTest {
     private final Versions app = new Versions(source("""
             record Deal(List<String> all, List<String> pending, byte[] first, byte[] last, List<String> notes) {}
             Table<String, Deal> deals = table();
+            Deal open; List<String> waiting;
             Deal deal() { return deals.get("d"); }""", """
             case 'open' -> { var names = new ArrayList<>(List.of('ann', 'bob')); var hash = new byte[] {(byte) 0xF7};
               deals.put('d', new Deal(names, names, hash, hash, List.of())); return Promise.of(''); }
@@ -21,6 +22,8 @@ class SharedRowsTest {
             case 'take' -> { Deal d = deal(); deals.remove('d'); d.pending().clear(); return Promise.of('' + d.all()); }
             case 'signACopy' -> deals.update('d', d -> { var rest = new ArrayList<>(d.pending()); rest.remove('ann');
               return new Deal(d.all(), rest, d.first(), d.last(), d.notes()); });
+            case 'keepWhole' -> open = deal();
+            case 'keepOnePlace' -> waiting = deal().pending();
             case 'same' -> { Deal d = deal(); return Promise.of((d.all() == d.pending()) + ' ' + (d.first() == d.last())); }
             """, "deal().all() + ' ' + deal().pending()"));
 
@@ -42,6 +45,16 @@ class SharedRowsTest {
                 .contains("new ArrayList<>(it)");
         assertThat(app.run("take")).startsWith("failed: UnsupportedType");
         assertThat(app.run("")).isEqualTo("[ann, bob] [ann, bob]");
+    }
+
+    @Test
+    void savingBothPlacesInFieldsFailsTheTurnSinceALaterChangeWouldReachBoth() {
+        app.run("open");
+
+        assertThat(app.run("keepWhole"))
+                .startsWith("failed: UnsupportedType: the row \"d\" of table deals holds one collection")
+                .contains("saved both in fields");
+        assertThat(app.run("keepOnePlace")).isEqualTo("[ann, bob] [ann, bob]");
     }
 
     @Test

@@ -215,6 +215,28 @@ class UnsavedChangesTest {
                 .startsWith("failed: UnsavedChange");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "R { debits = new ArrayList<>(debits); credits = new ArrayList<>(credits); }"})
+    void aPaymentToOneselfFailsThoughItChangesAnotherListOfEachCopy(String constructor) {
+        String members = "record R(List<Long> debits, List<Long> credits) {" + constructor + """
+                } Table<Long, R> t = table(); A() { for (long k = 1; k < 3; k++) t.put(k, new R(List.of(), List.of())); }
+                R debited(R r) { r.debits().add(5L); return new R(r.debits(), r.credits()); }
+                R credited(R r) { r.credits().add(5L); return new R(r.debits(), r.credits()); }""";
+        Versions app = new Versions(source(members, """
+                case 'gets' -> { R from = t.get(1L), to = t.get(1L); t.put(1L, debited(from)); t.put(1L, credited(to)); }
+                case 'around' -> { R from = t.get(1L); t.update(1L, this::credited); t.put(1L, debited(from)); }
+                case 'nested' -> t.update(1L, from -> { t.update(1L, this::credited); return debited(from); });
+                case 'twice' -> t.update(1L, from -> { for (int i = 0; i < 2; i++) t.update(1L, this::credited); return debited(from); });
+                case 'another' -> t.update(1L, from -> { t.update(2L, this::credited); return debited(from); });
+                case 'inTurn' -> { t.update(1L, this::debited); t.update(1L, this::credited); }
+                """, "t.get(1L)"));
+
+        assertThat(List.of("gets", "around", "nested", "twice"))
+                .allSatisfy(way -> assertThat(app.run(way)).startsWith("failed: UnsavedChange"));
+        assertThat(app.run("another")).isEqualTo("R[debits=[5], credits=[]]");
+        assertThat(app.run("inTurn")).isEqualTo("R[debits=[5, 5], credits=[5]]");
+    }
+
     @Test
     void aChangedSecondCopyMayBeSavedInAnotherRow() {
         assertThat(runOnTexts("var l = t.get(1L); l.add('fee'); t.update(1L, old -> plus(old, 'c')); t.put(2L, l);"))
