@@ -62,3 +62,8 @@ These tested only what version 4 or a peer of 0.4.0 did, and are deleted. Where 
 - `DrainsAfterALossTest.aDrainRetiresAnother*` and `itRetiresNoneIfAllHave`. The version 4 run of `MovedQueuesTest.idleWorkers*`. `CycleCollectionTest.atVersionFour*`. `LostMapVersionsTest.atVersionFour*`.
 - `ForgottenPastTest.norByOneAtVersionFour`, `atVersionFour*` and `oneThatIsReplacedDuringAnOutage*`. `WrongFolderTest.soItDoesAtVersionFour`, and the version 4 runs of two others.
 - `ServicesTest.noLaneWaitsWhile*`. `SavedKeysTest.soDoesItBeforeTheRaise`. `FingerprintTest.anEarlierClientsRetryWithADecidedPromise*`. `PreviewsTest.aReferenceThatAnEarlierNode*`. The half of `RulesTest.anEarlierClientsRetry*` that was about such a client.
+
+## Second reading
+
+An independent reading, by a model, covered the deletions in the kernel and most of those in the node. Each keeps its branch for version 5. Deleting `Repair.Point` moves no tag, since such records are sent by name.
+The changed tests above were judged by their descriptions, and were not run in their old form. The list of whole moves is safe across a change of the map's leader, because a target that the leader has not heard counts against the move.
