@@ -38,11 +38,13 @@ A leader whose term shows an override now asks each kernel for a report, once a 
 
 `OverrideStormTest` runs `GateStorm`'s faults, destroys a disk, cuts the nodes in two, and overrides both sides wherever the arithmetic allows. Its ledger allows no loss. It finds one if either rule is removed.
 
+After the last change to the log, 80,000 fresh runs of it and 40,000 of `GateStorm` lost nothing, and two of the first kind waited for a minute. Whole clusters that need an override passed 399 of 400 runs. In the other, the operator had to vouch for a move's empty newcomer, as the runs' operator now does.
+
 **What the runs found.**
 
 - Seed 710028906 lost a commit, by a choice of survivors that 0.5.0 makes too. The best log had just dropped a voter, so its owner took in an empty newcomer and left that voter out. The absent node returned, and was elected with that voter's vote under the old members.
   Survivors now include the sound former voters, and the learners of a group of two. With two survivors, every commit needs both. With three or more, as six replicas will have, one may vote for the survivors and be cut off before it has their entries. That must be closed before six are offered.
-- Seed 710046194 waited for a minute. One replica at the gate had not heard all the others, and refused the override that they took. Repeating the command ends such a wait.
+- Seed 710046194 waited for a minute. A learner with the best log stayed at the gate, and the others took the override and backed no lesser log. Seeds 740002649 and 770013148 look the same. It is a known issue.
 - Seed 710012821 waited for an operator with two empty disks among four voters, which is right. Seed 720016572 of `GateStorm` stalls with 0.5.0's log too.
 
 **Wrong guess.** The check seemed to belong in the command alone. But two replicas that hear each other are a majority at once, without a third that the verdict had counted on.

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded runs of {@link GateStorm#runWithOperators}. Set {@code -Doverride.seeds=FROM-TO} for more. */
 final class OverrideStormTest {
@@ -40,6 +41,14 @@ final class OverrideStormTest {
     @Test
     void aFormerVoterIsNotLeftToElectAnAbsentMemberThatReturns() {
         assertThat(new Symptom().apply(710_028_906)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the others back no lesser log until their override lapses",
+            withExceptions = AssertionError.class)
+    void aGroupGoesOnThoughItsBestLogIsOnALearnerThatMissedTheOverride() {
+        assertThat(new Symptom().apply(740_002_649)).isEmpty();
     }
 
     @ParameterizedTest
