@@ -101,7 +101,7 @@ final class RowCopies {
     }
 
     /**
-     * A null value is a removal. The turn is charged for noting each copy, but not for comparing them, which keeps about as much again.
+     * A null value is a removal. The turn is charged for noting each copy, but not for grouping them, which keeps about as much again.
      *
      * @param updated the copy that {@link RowTable#update} gave to the function whose result is put
      */
@@ -110,6 +110,10 @@ final class RowCopies {
         Contents put = Contents.of(value);
         if (row.twins != null || row.got.size() + (row.put == Contents.NONE ? 0 : 1) > 1) {
             uncharged.accept(() -> replace(row, put, updated));
+        }
+        if (row.twins != null && value != null) {
+            // Each put can look at all earlier copies again, so the turn's time must bound this.
+            row.twins.judgeReplaced(updated);
         }
         row.put = put;
         row.got = List.of();
@@ -133,7 +137,7 @@ final class RowCopies {
                     "two copies of one row of table " + row.table
                             + " were changed and put, so the first change would be lost: use one update after another");
         }
-        twins.put(put, updated);
+        twins.put(put);
     }
 
     /**

@@ -115,19 +115,21 @@ final class Twins {
                 .anyMatch(twin -> twin.copy.value() == copy && twin.putAt == 0 && twin.container.hasChanged());
     }
 
-    /**
-     * Notes a put, or a removal.
-     *
-     * @param updated the copy that {@link RowTable#update} gave to the function whose result is put
-     */
-    void put(Contents put, @Nullable Object updated) {
+    /** Notes a put, or a removal. */
+    void put(Contents put) {
         // A collection with no twin is an only copy, so a long series of puts has nothing to judge again.
         places.stream().filter(group -> group.members.size() > 1).forEach(replaced::add);
         places = groupsOf(put);
         places.forEach(replaced::remove);
-        if (put.value() != null) {
-            replaced.forEach(group -> judge(group, updated));
-        }
+    }
+
+    /**
+     * Follows a put, and decides each change to the collections that the row has lost.
+     *
+     * @param updated the copy that {@link RowTable#update} gave to the function whose result was put
+     */
+    void judgeReplaced(@Nullable Object updated) {
+        replaced.forEach(group -> judge(group, updated));
     }
 
     /** The collections which must not have changed, unless the turn saves them elsewhere. */
