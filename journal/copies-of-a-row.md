@@ -76,8 +76,27 @@ A view beside its collection in a row is refused, as it is in fields. So is a ra
 |---|---|
 | `UnsavedChangesTest`: `soDoesTaking*`, `soDoesAdding*`, `soMayOneFromARecordThatCopies` | They pass, under new names. |
 | `orThatNothingIsLost` (7 of 8 cases), `aPartOfAChangedCopyMayBePut`, `soMayAPart*`, `evenIf*`, `aRecordThatIsComputed*`, one case of `aTurnThatLosesNoneRuns`, and three of `aCollectionThatTheRowNoLongerHas*` | They were excuses by content. The same turns must now fail, and the same work through `update` must run. |
-| `aChangeToTheOnlyCopy*`, and the case of `aChangeThatWouldBeLost*` that is X with a copying constructor | They are in `aLaterPutWins`. This is the one check that is weaker. X with a shared collection must still fail. |
+| `aChangeToTheOnlyCopy*`, and the case of `aChangeThatWouldBeLost*` that is X with a copying constructor | They are in `aLaterPutWins`. This check is weaker. X with a shared collection must still fail. |
 | `whateverAMapWouldKeep*` | `RandomCopiesTest` replaces it. It adds removals of items and explicit copies, reads the saved row, and leaves out no script. |
 | `SameAgainTest`'s three expected failures, and three cases of `aViewThatIsOnlyReadIsSaved` | The views and ranges must now be refused. `SharedRowsTest` has the sharing. |
 | `ViewsTest.anEmptyRange*`, and five kinds of `JdkViewsTest.aViewIsRefusedOnlyIf*` | Those ranges and reversed views must now be refused even if no field holds what they show. |
 | `PlainRecordsTest.oneThatOnlyChecks*` | Deleted with the mark that it tested, which only the excuses used. |
+
+## Second reading
+
+This is an independent reading, by a model. The random model has one list in its row, so about 60,000 different turns on a row with two lists were run on 0.5.0 and on this design, with nested updates among them. So were some forty written programs.
+
+| Found | Fix |
+|---|---|
+| A payment to oneself that added to one copy's debits and the other's credits lost the debit. Each list was judged alone, and neither was both changed and outdated. Release 0.5.0 refused it. | A put fails if it has an outdated list and a changed list of one copy. |
+| An `update` inside another of the same row lost the inner change. Release 0.5.0 refused it. | The outer argument is not excused once the row has been put. |
+| From version 6, `field = deals.get(key)` carried a row's sharing into fields, where a later change silently reached both places. | That turn fails. Writing copies there instead would silently lose the other program's change. |
+| `Collections.emptySortedMap()` and `emptySortedSet()` were refused as ranges. | They are saved. |
+| 4,000 updates and then 20,000 puts of one row held a kernel for 13 s, outside the turn's limit. | Judging is charged to the turn, and lists with no twin are not judged. It has no test, since only a clock shows it. |
+
+The first two fixes cut the turns that 0.5.0 refused, and that now run and lack a change, from 11,117 to 1,066. They refuse no turn that 0.5.0 ran whole. The shortest of those that are left are X, a put of an outdated copy, and a change after the row was given new collections.
+That last excuse is wider than in 0.5.0: a record that copies gives the row new collections at each put, so a later change to an earlier copy does not fail. The manual says so.
+
+**Changed tests.** Each is as strict as before, or went with the excuse that it tested, apart from X. `RandomCopiesTest` allows a change to a replaced row's copy, which the old scripts counted as lost. That is the fourth excuse.
+
+**Rows that left without a fix.** Agreed: a later put wins. A turn that puts something computed from its copy looks the same. Before the raise, a row's sharing is still lost, as the changelog says.

@@ -91,7 +91,8 @@ The list began with the releases in the table above. Then 49 other releases and 
 We had guessed that another Guava would get some 200 findings. It got at most 18, and all of them together had 50 different ones. By their names those were loggers, tables, caches and sources of random numbers, so their fields were listed too. These verdicts are model-labelled as well.
 A jar with unlisted fields took up to 10 s to judge, with every class of its library in reach and four running at once on eight cores. Others took under 1 s.
 
-The list misses only a reviewed field that a later release puts to a new use.
+**Second reading,** independent and by a model. The changed tests are as strict. A case is left, so the known issue stays in a narrower form: the list misses state that a later release adds to an enum, or to the object in a reviewed field.
+Listing enums' own fields would take 19 entries, and was tried. It is not enough, since `ReviewedLibraries.isConstant` trusts those enums too, and changing that could stop a deployed program that holds one.
 
 **Changed tests.** `LibraryStateTest.soIsStateThatItKeepsInside*` passes, as a case of `aNewFieldOfAListedLibraryThatHoldsState*`, which also has the cases of `soIsItsCounterOrSetter*`.
 

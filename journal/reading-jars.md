@@ -12,3 +12,6 @@
 `ZipDirectory` compares the headers without unpacking any class, so an ordinary jar costs little and keeps its digest. A jar with no directory is now refused, where it used to be accepted with the entries that came before the cut.
 
 **Checked** against `ZipFile` on 1,150 jars from Maven's repository, Info-ZIP and Python. Six were over the limits, six odd ones were packed again, and the rest kept their bytes. All had the same files as the JVM finds. `RepackingTest` has seven kinds of odd jar.
+
+**Second reading,** independent and by a model. Of 60,000 small zips with one or two bytes changed, none threw, and none that the JVM reads with sound checksums gave other files. The checks and the loader share one reader of the stored bytes.
+A jar that was made to hide entries inside another's compressed data still differs from its directory. Those entries are checked like any others.

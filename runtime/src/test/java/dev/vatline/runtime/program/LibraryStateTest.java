@@ -7,6 +7,7 @@ import static dev.vatline.runtime.program.LibraryJars.JACKSON_3;
 import static dev.vatline.runtime.program.LibraryJars.KOTLIN;
 import static dev.vatline.runtime.program.LibraryJars.LANG;
 import static dev.vatline.runtime.program.LibraryJars.MONEY;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +22,6 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.util.List;
@@ -31,6 +31,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A jar is not deployed if a library could carry state from one turn to another. */
 @Isolated
@@ -216,11 +217,19 @@ class LibraryStateTest {
     void aNewFieldOfAListedLibraryThatHoldsStateIsRefusedButStopsNoDeployedProgram(String members) {
         byte[] jar = withListedLibrary(members);
 
-        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Added.n");
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Next.n");
         LoadedProgram program = LoadedProgram.load(jar);
         assertThat(program.requireStillFit(() -> jar)).isSameAs(program);
-        assertThat(program.unreviewedFields(() -> jar)).containsExactly("kotlin.Added.n");
-        assertThat(run(jar, "cache:kotlin.Added")).isEqualTo(1L);
+        assertThat(program.unreviewedFields(() -> jar)).containsExactly("kotlin.Next.n");
+        assertThat(run(jar, "cache:kotlin.Next")).isEqualTo(1L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A listed library's enums are taken for constants", withExceptions = AssertionError.class)
+    void aNewEnumOfAListedLibraryThatHoldsStateIsRefused() {
+        byte[] jar = withListed("enum", "ONE; int n; public static void use(int by) { ONE.n += by; }");
+
+        assertThatThrownBy(() -> run(jar)).hasMessageContaining("--vouch cache:kotlin.Next.ONE");
     }
 
     @Test
@@ -243,27 +252,19 @@ class LibraryStateTest {
                         .isEmpty());
     }
 
-    /** Moves a library's static members into a class of a listed package. */
     private static byte[] withListedLibrary(String members) {
-        ClassDesc added = ClassDesc.of("kotlin.Added");
-        Map<String, byte[]> files =
-                LibraryJars.classes("", "Lib.use(1); result = 1;", "public static class Lib { " + members + " }");
-        ClassTransform redirecting = ClassTransform.transformingMethodBodies((out, element) -> {
-            if (element instanceof FieldInstruction access
-                    && access.owner().name().equalsString("app/App$Lib")) {
-                out.fieldAccess(access.opcode(), added, access.name().stringValue(), access.typeSymbol());
-            } else if (element instanceof InvokeInstruction call
-                    && call.owner().name().equalsString("app/App$Lib")) {
-                out.invokestatic(added, call.name().stringValue(), call.typeSymbol());
-            } else {
-                out.with(element);
-            }
-        });
-        ClassFile format = ClassFile.of();
-        byte[] moved = format.transformClass(format.parse(files.get("app/App$Lib.class")), added, redirecting);
-        files.compute("app/App.class", (_, bytes) -> format.transformClass(format.parse(bytes), redirecting));
-        files.put("META-INF/lib/kotlin.jar", Jars.zip(Map.of("kotlin/Added.class", moved)));
-        return LibraryJars.withLibMovedOut(files);
+        return withListed("class", members);
+    }
+
+    /** Moves a library's class into a listed package, under a name of the same length. */
+    private static byte[] withListed(String kind, String members) {
+        Map<String, byte[]> files = LibraryJars.classes(
+                "", "Lib.use(1); result = 1;", "public static " + kind + " Lib { " + members + " }");
+        files.replaceAll((_, bytes) -> new String(bytes, ISO_8859_1)
+                .replace("app/App$Lib", "kotlin/Next")
+                .getBytes(ISO_8859_1));
+        files.put("META-INF/lib/kotlin.jar", Jars.zip(Map.of("kotlin/Next.class", files.remove("app/App$Lib.class"))));
+        return Jars.zip(files);
     }
 
     private static byte[] withLibrary(String members) {
