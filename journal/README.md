@@ -107,7 +107,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Two machines that sleep together](clocks-of-two-sleepers.md) | Two witnesses, doubt that travels one hop, and the limit that stays |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Starting in a container](starting-in-a-container.md) | Paths, addresses, signals and the cache for quick starts |
-| [Impossible frames](impossible-frames.md) | Why a frame that names nothing stops its kernel |
+| [Impossible frames](impossible-frames.md) | Why a frame that names nothing does not stop its kernel |
 | [Skipping lost numbers](skipping-lost-numbers.md) | Ids and link positions that old folders cannot repeat |
 | [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |

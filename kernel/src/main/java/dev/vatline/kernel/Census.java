@@ -12,7 +12,7 @@ package dev.vatline.kernel;
  * @param unacknowledgedFrames frames in outboxes
  * @param failures that nobody observed, and that have not been dismissed
  * @param stalledTurns calls and steps that are parked, wait to send near the hard cap, or wait behind one that does either
- * @param anomalies frames that named something that does not exist. Only a node of 0.5.0 counts any, since this release stops the kernel.
+ * @param anomalies frames that named something that does not exist, since this leader started. Zero among sound kernels.
  */
 public record Census(
         long vats,

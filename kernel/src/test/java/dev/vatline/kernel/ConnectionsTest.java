@@ -1,9 +1,9 @@
 package dev.vatline.kernel;
 
+import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Line;
@@ -105,7 +105,7 @@ class ConnectionsTest {
     }
 
     @Test
-    void aCallOnAnObjectThatItsHomeHasLostStopsTheKernel() {
+    void aCallOnAnObjectThatItsHomeHasLostFailsAndIsCounted() {
         long object = fresh(Names.Kind.OBJECT);
         long result = fresh(Names.Kind.PROMISE);
         request(new Act.MakeObject(object), new Act.Keep(object));
@@ -113,11 +113,10 @@ class ConnectionsTest {
         open();
         heard.clear();
         attach(1, true, 0);
+        request(new Act.Send(object, value("m"), result), new Act.Keep(result));
 
-        assertThatThrownBy(() -> request(new Act.Send(object, value("m"), result), new Act.Keep(result)))
-                .isInstanceOf(ImpossibleFrameException.class)
-                .hasMessageContaining(Names.show(object));
-        assertThat(events(Event.Told.class)).isEmpty();
+        assertThat(errorOf(events(Event.Told.class).getFirst().outcome())).isEqualTo("NoSuchTarget");
+        assertThat(kernel.census().anomalies()).isPositive();
     }
 
     private void open() {

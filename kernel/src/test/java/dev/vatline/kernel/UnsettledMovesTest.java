@@ -83,6 +83,9 @@ class UnsettledMovesTest {
 
         assertThat(script.kernel(2).moves()).isEmpty();
         assertThat(script.kernel(2).census().tickets()).isZero();
+        assertThat(script.kernel(0).census().anomalies())
+                .as("frames that found no place")
+                .isZero();
     }
 
     /**

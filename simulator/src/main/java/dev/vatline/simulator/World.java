@@ -390,7 +390,7 @@ public final class World {
         for (int id : kernelIds()) {
             rows.put(id, rows(id));
             Census census = kernel(id).census();
-            if (census.promiseEntries() != 0 || census.parkedTurns() != 0) {
+            if (census.promiseEntries() != 0 || census.parkedTurns() != 0 || census.anomalies() != 0) {
                 throw failure("the tables of kernel " + id + " are not empty: " + census + fleet.parkedTurns());
             }
         }

@@ -192,7 +192,7 @@ public final class Chaos {
     }
 
     private static long leftOver(Census census) {
-        return census.promiseEntries() + census.continuations() + census.unacknowledgedFrames();
+        return census.promiseEntries() + census.continuations() + census.unacknowledgedFrames() + census.anomalies();
     }
 
     private void complain(String complaint) {

@@ -56,6 +56,8 @@ public final class Nodes {
                 count -> count == 0,
                 RETIREMENT_STALL);
         figures.checkEqual(0, entries, "entries in the promise tables at rest");
+        figures.checkEqual(
+                0, cluster.censuses().stream().mapToLong(Census::anomalies).sum(), "frames that named nothing");
         return entries;
     }
 

@@ -36,6 +36,7 @@ final class Audit {
         narrator.confirm("entries in the promise tables of all kernels", promiseEntriesAtRest(), 0L);
         narrator.confirm("saved steps that still wait", exchange.count(Census::continuations), 0L);
         narrator.confirm("failures that nobody saw", exchange.count(Census::failures), 0L);
+        narrator.verify("frames that named nothing", exchange.count(Census::anomalies), 0L);
     }
 
     /** The frames that retire a promise are sent lazily, so the last of them may still be on their way. */

@@ -218,7 +218,7 @@ class ExamplesIT {
                                 census.promiseEntries() + census.continuations() + census.unacknowledgedFrames() == 0)
                         .count()
                 == 3);
-        assertThat(cluster.censuses()).allMatch(census -> census.failures() == 0);
+        assertThat(cluster.censuses()).allMatch(census -> census.failures() + census.anomalies() == 0);
     }
 
     private static void await(BooleanSupplier condition) throws InterruptedException {

@@ -151,6 +151,8 @@ final class NodeMetrics {
         out.gauge("vatline_table_entries", "Entries in each table of a kernel that this node leads.");
         censuses.forEach((kernel, census) ->
                 Tables.sizes(census).forEach((table, size) -> out.add(size, "kernel", kernel, "table", table)));
+        out.counter("vatline_link_anomalies_total", "Frames that named something that does not exist.");
+        censuses.forEach((kernel, census) -> out.add(census.anomalies(), "kernel", kernel));
     }
 
     private static void writeBacklogs(List<Backlog> backlogs, Predicate<String> mayName, Exposition out) {

@@ -1,7 +1,6 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
-import dev.vatline.kernel.ImpossibleFrameException;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
@@ -22,7 +21,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes frames through the gate, and acts on each one that passes. One that names nothing stops the kernel. */
+/** Takes frames through the gate, and acts on each one that passes. */
 public final class Router {
     /** Frames within a kernel can set each other off along a whole path of forwarders. Past about this many, the rest wait their turn. */
     private static final int STEP_FRAMES = 2048;
@@ -47,6 +46,7 @@ public final class Router {
     private final Pruning pruning;
     private final LateCharges lateCharges;
     private final LateIds lateIds;
+    private long anomalies;
 
     Router(
             Store store,
@@ -140,6 +140,11 @@ public final class Router {
         return envelope != null;
     }
 
+    /** How many frames have named something that does not exist. */
+    public long anomalies() {
+        return anomalies;
+    }
+
     private void arrive(Envelope envelope, boolean isCertain) {
         if (gate.arrive(envelope)) {
             act(envelope, isCertain);
@@ -162,14 +167,15 @@ public final class Router {
 
     private void act(Envelope envelope, @Nullable Frame frame, boolean isCertain) {
         switch (frame) {
-            case Call call -> call(envelope, call);
-            case Frame.Count count -> count(envelope, count);
-            case Frame.Watch watch -> forwarding.watch(watch, placeOf(envelope, watch.target()));
+            case Call call -> call(call, envelope.isStranded());
+            case Frame.Count count -> count(count);
+            case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
             case Frame.SpareWatch spare -> standIn(spare);
             case Frame.Close close
-            when Names.isPromise(close.target()) -> forwarding.close(close, placeOf(envelope, close.target()));
+            when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
-            case Frame.Unseen unseen -> unseen(unseen, placeOf(envelope, unseen.target()));
+            case Frame.Unseen unseen ->
+                atPlace(unseen.target(), place -> forwarding.unseen(ownedByCallee(unseen, place), place));
             case Frame.Verdict verdict -> forwarding.unseen().hear(verdict);
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
@@ -222,9 +228,9 @@ public final class Router {
         }
     }
 
-    private void call(Envelope envelope, Call call) {
+    private void call(Call call, boolean isStranded) {
         admit(call);
-        if (envelope.isStranded()) {
+        if (isStranded) {
             replies.reject(call, Errors.stranded());
             return;
         }
@@ -236,7 +242,9 @@ public final class Router {
         }
         Export export = exports.find(call.target());
         if (export == null) {
-            throw impossible(envelope, call.target());
+            anomalies++;
+            replies.reject(call, Errors.noSuchTarget(call.target()));
+            return;
         }
         if (call.tag() != null) {
             seams.count(call.target(), call.tag());
@@ -255,26 +263,25 @@ public final class Router {
     }
 
     /** A failure belongs to the vat that took the call if the result's own place can tell which, and otherwise to its maker. */
-    private void unseen(Frame.Unseen unseen, Place place) {
+    private Frame.Unseen ownedByCallee(Frame.Unseen unseen, Place place) {
         boolean isResult = unseen.via().length == 0 && Names.kind(place.cause) == Names.Kind.OBJECT;
         long callee = isResult ? replies.failures().get().ownerFor(exports.vatOfObject(place.cause)) : Names.NONE;
-        forwarding.unseen(
-                callee == Names.NONE || unseen.look() == Frame.Look.NOT_YET ? unseen : unseen.ownedBy(callee), place);
+        return callee == Names.NONE || unseen.look() == Frame.Look.NOT_YET ? unseen : unseen.ownedBy(callee);
     }
 
-    private void count(Envelope envelope, Frame.Count count) {
+    private void count(Frame.Count count) {
         long target = count.target();
         if (Names.isPromise(target)) {
-            Place place = placeOf(envelope, target);
-            place.applyCount(count.change());
-            places.tend(target, place);
+            atPlace(target, place -> {
+                place.applyCount(count.change());
+                places.tend(target, place);
+            });
             return;
         }
         Export export = exports.find(target);
         if (export == null) {
-            throw impossible(envelope, target);
-        }
-        if (count.change() >= 0 && !export.isOwedWeight()) {
+            anomalies++;
+        } else if (count.change() >= 0 && !export.isOwedWeight()) {
             exports.hold(target, count.change());
         } else {
             long undecided = exports.release(target, -count.change());
@@ -325,15 +332,12 @@ public final class Router {
         places.decide(exports.takePromise(resolve.target()), resolve.resolution(), false);
     }
 
-    private Place placeOf(Envelope envelope, long promise) {
+    private void atPlace(long promise, Consumer<Place> action) {
         Place place = places.edit(promise);
         if (place == null) {
-            throw impossible(envelope, promise);
+            anomalies++;
+        } else {
+            action.accept(place);
         }
-        return place;
-    }
-
-    private ImpossibleFrameException impossible(Envelope envelope, long name) {
-        return new ImpossibleFrameException(self, Position.sender(envelope.position()), name);
     }
 }

@@ -31,6 +31,7 @@ public final class Leftovers {
     }
 
     public static void recount(Rig rig) {
+        rig.machines.forEach(Machine::checkAnomalies);
         Map<Integer, Rows> rows = new HashMap<>();
         rig.machines.forEach(machine -> rows.put(machine.id, machine.rows));
         List<String> problems = Recount.check(rows);
@@ -70,7 +71,7 @@ public final class Leftovers {
         for (Space space : EnumSet.complementOf(EnumSet.copyOf(LASTING))) {
             Map<Long, Integer> skipsByPeer = new HashMap<>();
             space.forEach(machine.rows, (key, _) -> {
-                boolean isSkip = space == Space.SKIPS || (space == Space.GAPS && key.minor() != 0);
+                boolean isSkip = space == Space.SKIPS || (space == Space.GAPS && key.minor() == 1);
                 long peer = space == Space.GAPS ? Position.sender(key.major()) : key.major();
                 if (!isSkip || skipsByPeer.merge(peer, 1, Integer::sum) > SKIPS_OF_A_LINK) {
                     rows.add(space + " " + Names.show(key.major())

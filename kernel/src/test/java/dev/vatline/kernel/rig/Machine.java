@@ -28,6 +28,7 @@ public final class Machine {
 
     public final int id;
     public final MemoryRows rows = new MemoryRows();
+    public boolean expectsAnomalies;
     private final Rig rig;
     private final Settings settings;
     private final Programs programs;
@@ -132,6 +133,7 @@ public final class Machine {
         if (!isUp()) {
             return;
         }
+        checkAnomalies();
         kernel = null;
         life++;
         wakeAtMillis = Long.MAX_VALUE;
@@ -261,16 +263,25 @@ public final class Machine {
 
     /** A kernel that opens the rows as they are at a seal must have the same tables as the one that wrote them. */
     private void compareWithRecovered() {
+        checkAnomalies();
         Kernel recovered = Kernel.open(id, rows.copy(), programs, settings);
         recovered.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
         Census census = recovered.census();
         // With parked turns, a new leader starts by posting itself one piece of mail, which retries some of them.
         long held = census.heldFrames() - Long.signum(census.parkedTurns());
-        String asSealed = census.toString().replaceFirst("heldFrames=[0-9]+", "heldFrames=" + held);
+        String asSealed = census.toString()
+                .replaceFirst("heldFrames=[0-9]+", "heldFrames=" + held)
+                .replace("anomalies=0", "anomalies=" + kernel.census().anomalies());
         if (!asSealed.equals(kernel.census().toString())
                 || !recovered.failures().equals(kernel.failures())
                 || !recovered.parkedTurns().equals(kernel.parkedTurns())) {
             throw new AssertionError("kernel " + id + " has " + kernel.census() + " but recovers " + census);
+        }
+    }
+
+    void checkAnomalies() {
+        if (isUp() && !expectsAnomalies && kernel.census().anomalies() != 0) {
+            throw new AssertionError("kernel " + id + " met a frame that named something that does not exist");
         }
     }
 }

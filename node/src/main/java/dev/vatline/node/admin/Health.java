@@ -187,6 +187,10 @@ public final class Health {
         if (failures > 0) {
             work.add(caveat + "failures that nobody observed: %d. See `vatline failures`".formatted(failures));
         }
+        if (total(Census::anomalies) > 0) {
+            work.add("frames that named something which does not exist: %d. See \"Lost history\" in the manual"
+                    .formatted(total(Census::anomalies)));
+        }
         unanswered(Unanswered::isStuck).forEach(work::add);
         return work;
     }

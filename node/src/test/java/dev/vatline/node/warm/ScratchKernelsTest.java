@@ -29,7 +29,8 @@ class ScratchKernelsTest {
         assertThat(turns.values()).hasSize(3).allMatch(count -> count > 20);
         assertThat(scratch.censuses()).allSatisfy(census -> {
             assertThat(census.vats()).isOne();
-            assertThat(census.failures() + census.parkedTurns()).isZero();
+            assertThat(census.failures() + census.parkedTurns() + census.anomalies())
+                    .isZero();
             assertThat(census.promiseEntries() + census.continuations()).isLessThan(500);
         });
     }

@@ -74,7 +74,13 @@ final class Recorder {
     Kernel open(int id, Rows rows, Programs programs, Settings settings, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
         StepBudget budget = new StepBudget(rows);
-        Kernel kernel = budget.around(Kernel.open(id, budget, watch(programs, rows, own, trueTime), settings));
+        Kernel opened = Kernel.open(id, budget, watch(programs, rows, own, trueTime), settings);
+        // The count begins again with each leader, so a check at rest would miss most.
+        Kernel kernel = Interposed.after(Kernel.class, budget.around(opened), "seal", _ -> {
+            if (opened.census().anomalies() > 0) {
+                throw new AssertionError("kernel " + id + " met a frame that named something which does not exist");
+            }
+        });
         if (marksPackets) {
             kernel = earlyPackets.watch(id, kernel, own, () -> save(new Step("kernel", 0, List.of()), rows, own));
         }

@@ -70,6 +70,9 @@ final class AcrossTarget implements Target {
             exchange(kernels, ++pauses);
         }
         for (Kernel kernel : kernels) {
+            if (kernel.census().anomalies() > 0) {
+                throw new AssertionError("a client made a kernel name something that does not exist");
+            }
             if (!kernel.stalledPeers(3 * PAUSE_MILLIS).isEmpty()) {
                 throw new AssertionError("a client stopped a link: " + kernel.census());
             }

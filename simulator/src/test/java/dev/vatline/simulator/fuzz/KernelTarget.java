@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.ImpossibleFrameException;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Settings;
@@ -56,18 +55,6 @@ final class KernelTarget implements Target {
 
     @Override
     public boolean run(byte[] input) {
-        try {
-            return play(input);
-        } catch (LostHistoryException | ImpossibleFrameException e) {
-            // Another kernel can stop this one, and a client must not.
-            if (isClient) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
-    private boolean play(byte[] input) {
         Rows rows = new HeapRows(recording.rows(0));
         Kernel kernel = open(rows, 0);
         kernel.clientConnected(
@@ -84,6 +71,11 @@ final class KernelTarget implements Target {
                 }
             } catch (MalformedException e) {
                 isTaken = false;
+            } catch (LostHistoryException e) {
+                if (isClient) {
+                    throw e;
+                }
+                return false;
             }
             laterMillis += Settings.DEFAULT.lazyMillis();
             kernel.setTime(recording.wallMillis() + laterMillis, laterMillis);
@@ -107,5 +99,8 @@ final class KernelTarget implements Target {
             }
         }
         kernel.seal();
+        if (isClient && kernel.census().anomalies() > 0) {
+            throw new AssertionError("a client made the kernel name something that does not exist");
+        }
     }
 }

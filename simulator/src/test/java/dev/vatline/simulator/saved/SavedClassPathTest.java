@@ -86,6 +86,7 @@ class SavedClassPathTest {
             assertThat(cluster.total(Census::parkedTurns)).isZero();
             assertThat(cluster.total(Census::promiseEntries)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
 import dev.vatline.simulator.ProgramJars;
 import dev.vatline.simulator.branches.Bank;
 import dev.vatline.simulator.branches.Branch;
@@ -59,6 +60,7 @@ class SavedEarlyRequestsTest {
             }
             assertThat(client.await(book.lines())).containsExactly("settled", "argument", "target", "behind");
             assertThat(client.await(gate.lines())).isEmpty();
+            assertThat(cluster.total(Census::anomalies)).isZero();
         }
     }
 

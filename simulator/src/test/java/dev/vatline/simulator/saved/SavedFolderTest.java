@@ -86,6 +86,7 @@ class SavedFolderTest {
             assertThat(node.total(Census::promiseEntries)).isZero();
             assertThat(node.total(Census::continuations)).isZero();
             assertThat(node.total(Census::failures)).isZero();
+            assertThat(node.total(Census::anomalies)).isZero();
             assertThat(node.miscounts()).isEmpty();
         }
     }

@@ -79,6 +79,7 @@ class SavedInFlightTest {
             cluster.settle();
             assertThat(cluster.spacesInUse()).doesNotContain(Space.LEAVING_VATS);
             assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
             assertThat(cluster.miscounts()).isEmpty();
         }
     }

@@ -110,6 +110,8 @@ class SavedMergesTest {
                 1);
 
         world.settle();
+        assertThat(world.kernelIds())
+                .allMatch(kernel -> world.kernel(kernel).census().anomalies() == 0);
     }
 
     /** Without its copy of the map, the node has only its kernels' rows to go by. */
@@ -180,6 +182,7 @@ class SavedMergesTest {
             assertThat(cluster.total(Census::promiseEntries)).isZero();
             assertThat(cluster.total(Census::continuations)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
         }
     }
 

@@ -177,6 +177,7 @@ class SavedReplicasTest {
             assertThat(cluster.total(Census::promiseEntries)).isZero();
             assertThat(cluster.total(Census::continuations)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
             assertThat(cluster.miscounts()).isEmpty();
         }
     }

@@ -9,6 +9,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Space;
@@ -197,6 +198,7 @@ class SavedServicesTest {
         // A move that has been waiting for hours may be given up.
         assertThat(cluster.drivers().flatMap(driver -> driver.kernel().failures().stream()))
                 .allMatch(listed -> listed.failure().type().equals("MoveFailed"));
+        assertThat(cluster.total(Census::anomalies)).isZero();
         assertThat(cluster.miscounts()).isEmpty();
     }
 

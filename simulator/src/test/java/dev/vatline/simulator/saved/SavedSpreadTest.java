@@ -252,6 +252,7 @@ class SavedSpreadTest {
             // A move that has been waiting for hours may be given up.
             assertThat(cluster.drivers().flatMap(driver -> driver.kernel().failures().stream()))
                     .allMatch(listed -> listed.failure().type().equals("MoveFailed"));
+            assertThat(cluster.total(Census::anomalies)).isZero();
             assertThat(cluster.miscounts()).isEmpty();
         }
     }

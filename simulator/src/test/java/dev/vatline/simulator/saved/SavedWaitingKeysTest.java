@@ -120,6 +120,7 @@ class SavedWaitingKeysTest {
             assertThat(cluster.total(Census::promiseEntries)).isZero();
             assertThat(cluster.total(Census::continuations)).isZero();
             assertThat(cluster.total(Census::failures)).isZero();
+            assertThat(cluster.total(Census::anomalies)).isZero();
         }
     }
 
