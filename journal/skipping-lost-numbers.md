@@ -47,7 +47,14 @@ Each case needs every copy of a commit to be lost first, and a witness that has 
 |---|---|
 | Lost commits used more ids than the skip, or more than 2.7 × 10¹¹ positions of one link | The folder and the map are the same whatever those commits used. |
 | A second return to a copy that is older than the span, a whole number of spans after the first, to within what the first used. Or one by a clock that has gone back to the first's time. | The folder is the same at a first and a second return. |
-| A fence from the lost commits is first used after eight further skips of its link | The link looks like one that has only restarted. |
+
+One more case is a [known issue](../docs/known-issues.md), since keeping every skip would prevent it: a fence from the lost commits that is first used after eight further skips of its link.
+
+| Way to end it | Obstacle |
+|---|---|
+| Keep every skip | Each restart would leave two rows for ever on each link that is used, all in memory. |
+| Merge old skips, with the frames between them | A third kernel can keep a sound fence for years, and its call would then wait for ever. |
+| Free a skip once every other kernel has been heard since, and none has contradicted it | This looks right, and would also free the eight. It needs a new frame, and a packet between every two kernels after a power cut. It was not built. |
 
 ## Changed tests
 
@@ -63,3 +70,26 @@ Each case needs every copy of a commit to be lost first, and a witness that has 
 
 Once, the links of this release and of 0.5.0 were run against each other in one process. Each end was reopened at random on either release, after restarts and overrides, with up to 89% of packets lost, and half of the runs were raised midway.
 In 3,000 runs, all 2.7 million frames arrived once and were acknowledged.
+
+## Second reading
+
+This was an independent reading, by a model. It also covers [moved failures](bugs/failure-stays-behind-a-move.md), [draining](abandoning.md#draining-before-repairing) and [frames that name nothing](impossible-frames.md).
+
+| Found | Result |
+|---|---|
+| The stop at a frame that names nothing spread one kernel's loss to a sound one. | The stop is taken out. |
+| A missing stretch was read back as a skip if its length was a multiple of 2³⁰, so its frames were acknowledged and never run. Skips of any length made that possible, about once in 10⁹ gaps that hold one. | Its key now says that it is none. `GapsTest` |
+| The ninth skip lets a call run without the lost one before it. | It is listed, with a test of each side of the limit. |
+
+| Row that left without a fix | Verdict |
+|---|---|
+| An answer that only the lost kernel had, and the rest of a stream | Agreed. Every copy is destroyed, and the failure is `UNKNOWN`. |
+| Ids after every copy of a commit is lost | Agreed. No skip passes every count, and a folder cannot show that it was returned to before. |
+| Two restores | Agreed. They share nothing, so only chance can part them. |
+| Link positions after a second return, or 2.7 × 10¹¹ lost frames | Agreed, for the same reasons as ids. The manual now names the second return. |
+| Link positions after eight further skips | Not agreed. The row is back. |
+| Failures that have no single vat | They are lost only with the kernel that lists them. The failure model now says so. |
+| A lookup can pass a creation that has not been answered | Agreed that it is no bug. Text carries no fence, and the result of `create` does. |
+
+The changed tests are as strict, with two remarks. `Leftovers` allows eight skips for each link, which the design needs, and still fails on a missing stretch.
+`StoreTest.aRestartSkipsAll*` went with its row. The checks of `Census.anomalies` are back.

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel that restarts cannot know whether its rows are old, so its links skip the positions that it may have used. */
 class SkipsTest {
@@ -36,6 +37,21 @@ class SkipsTest {
     @ParameterizedTest
     @ValueSource(ints = {HOME, SENDER})
     void aReferenceThatIsHandedBackStillFollowsTheLostCall(int home) {
+        assertTheLostCallIsFollowed(home, 1);
+    }
+
+    @Test
+    void aLostCallIsStillFollowedAfterSevenMoreRestarts() {
+        assertTheLostCallIsFollowed(HOME, 8);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a link remembers only its last eight skips", withExceptions = AssertionError.class)
+    void aLostCallIsStillFollowedAfterEightMoreRestarts() {
+        assertTheLostCallIsFollowed(HOME, 9);
+    }
+
+    private void assertTheLostCallIsFollowed(int home, int starts) {
         script.rig.raiseVersion();
         long diary = script.vat("diary", home);
         long witness = script.vat("witness", WITNESS);
@@ -47,7 +63,7 @@ class SkipsTest {
 
         script.rig.network.capture(SENDER, HOME);
         script.rig.network.capture(WITNESS, SENDER);
-        script.rig.network.freeze(COURIER, SENDER, 20_000);
+        script.rig.network.freeze(COURIER, SENDER, 20_000 * starts);
         caller.send(
                 new Act.Send(diary, value("lost"), Names.NONE),
                 new Act.Send(witness, value("pass", courier, aide, diary), Names.NONE));
@@ -56,10 +72,15 @@ class SkipsTest {
         script.rig.clock.runFor(20);
         sender.goBackTo(old, 1_000);
         script.rig.network.release(SENDER, HOME);
-        script.seen.clear();
         long other = script.vat("other", home);
+        for (int start = 1; start < starts; start++) {
+            script.client.ask(aide, "use 0", other);
+            sender.crash(100);
+        }
+        script.rig.clock.runFor(1_000);
+        script.seen.clear();
         IntStream.range(0, 20).forEach(_ -> script.client.ask(aide, "use 1", other));
-        script.rig.clock.runFor(30_000);
+        script.rig.clock.runFor(30_000 * starts);
 
         assertThat(script.seen).hasSize(20).containsOnly("m 1");
         assertThat(script.kernel(home).peersAwaitedInVain()).containsExactly(SENDER);

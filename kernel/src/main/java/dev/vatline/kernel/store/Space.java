@@ -99,7 +99,7 @@ public enum Space {
     STALLED_STEPS(42),
     /** (vat, promise): how many continuations in stalls awaited it. Beside a broken one: the object that waits for them. */
     STALLED_PROMISES(43),
-    /** (last position, 0 or 1): the first of a stretch of positions that have not arrived though a later one has, or that were skipped. */
+    /** (last position, 0 to 2): the first of a stretch of positions that have not arrived though a later one has, or that were skipped. */
     GAPS(44),
     /** (vat, 0): how much it has saved. See {@link SavedSizes} and {@link StepCounts}. */
     SAVED_SIZES(47),

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.stream;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -20,6 +21,10 @@ final class Gaps {
     /** Ends the key of a skip, unless its length alone says that it is one, as at cluster version 5. */
     private static final int SKIP = 1;
 
+    /** Ends the key of a missing stretch that only happens to have that length. */
+    private static final int NO_SKIP = 2;
+
+    private final Store store;
     private final Table<Long> rows;
 
     /** Each stretch's first position, by its last. */
@@ -28,10 +33,11 @@ final class Gaps {
     private final NavigableMap<Long, Long> skipped = new TreeMap<>();
 
     Gaps(Store store) {
+        this.store = store;
         rows = store.table(Space.GAPS, (first, out) -> out.name(first), Decoder::name);
         for (Key key : rows.allKeys()) {
             long first = Objects.requireNonNull(rows.peek(key.major(), key.minor()));
-            boolean isSkip = key.minor() == SKIP || hasLengthOfSkip(first, key.major());
+            boolean isSkip = key.minor() == SKIP || (key.minor() != NO_SKIP && hasLengthOfSkip(first, key.major()));
             (isSkip ? skipped : missing).put(key.major(), first);
         }
     }
@@ -72,7 +78,7 @@ final class Gaps {
 
     void addMissing(long first, long last) {
         missing.put(last, first);
-        rows.put(last, 0, first);
+        rows.put(last, hasLengthOfSkip(first, last) && store.version() >= Versions.V6 ? NO_SKIP : 0, first);
     }
 
     void addSkip(long first, long last) {
@@ -83,11 +89,12 @@ final class Gaps {
     /** Takes positions out of the stretch that was missing. */
     void fill(long first, long last) {
         Map.Entry<Long, Long> gap = Objects.requireNonNull(missing.ceilingEntry(last));
+        missing.remove(gap.getKey());
+        if (rows.remove(gap.getKey(), 0) == null) {
+            rows.remove(gap.getKey(), NO_SKIP);
+        }
         if (last < gap.getKey()) {
             addMissing(last + 1, gap.getKey());
-        } else {
-            missing.remove(last);
-            rows.remove(last, 0);
         }
         if (gap.getValue() < first) {
             addMissing(gap.getValue(), first - 1);
