@@ -429,7 +429,7 @@ Each was read by a model that did not write it.
   The map is there made again from other nodes' copies, since no spare is left to make it from.
 - `ForgottenPastTest.aFolderThatMissedAFalseFoundingIsSetAside` asks for its false founding, and `OperationsIT` runs `init`.
 - `FailoverTest.statusDoesNotSayThatAReplicaWithNoDataHasRestarted` has a fourth node that keeps its data, since `status` now says only one thing of a cluster with none.
-- Two cases of `ForgottenPastTest` were expected to fail, and asked for what no system can do once every copy of a commit is gone. Three now assert [the stated behaviour](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost).
+- Two cases of `ForgottenPastTest` were expected to fail, and asked for what no system can do once every copy of a commit is gone. Three now assert [the stated behaviour](../docs/failure-model.md#if-every-copy-of-a-commit-is-lost).
 
 ## Changes that came with holding keyed requests in the client
 
@@ -641,7 +641,7 @@ The random runs with a quota now start their tenants once every node has it. Abo
 `WebPortIT.aNodeThatIsToldToStop*` waits for its call's own effect, and [no longer for a count of promises](bugs/a-test-that-never-ended.md). Its demands are the same.
 
 The simulated network no longer lets a new process accept a connection from one that died before it began, which TLS makes impossible. In seed 840458, with one replica and every folder emptied, such a check-in told the only keeper that the cluster existed.
-Its sender had not yet heard that one kernel had begun, so that kernel was founded again. The run's check is the same. A real node that keeps such a folder while all others are empty does the same, since then [nobody remembers](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost) that kernel.
+Its sender had not yet heard that one kernel had begun, so that kernel was founded again. The run's check is the same. A real node that keeps such a folder while all others are empty does the same, since then [nobody remembers](../docs/failure-model.md#if-every-copy-of-a-commit-is-lost) that kernel.
 
 `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` takes its two tickets as one book. Its demands are the same.
 

@@ -23,7 +23,7 @@ It now makes the map again once another node says that kernels have begun, which
 **Cost.** One more command, and every founder must be up for it.
 
 **What no founding rule can mend.** Two former known issues destroy every copy of a commit: an override that gives up a commit which a peer saw, and folders that all go back before any witness hears.
-The disks then look the same whichever of two invoices was paid, so going on pays one twice or never, and with no witness they look just as after a power cut. The [guarantees](../docs/guarantees.md#if-every-copy-of-a-commit-is-lost) state what happens, and `ForgottenPastTest` asserts it.
+The disks then look the same whichever of two invoices was paid, so going on pays one twice or never, and with no witness they look just as after a power cut. The [guarantees](../docs/failure-model.md#if-every-copy-of-a-commit-is-lost) state what happens, and `ForgottenPastTest` asserts it.
 
 ## The first token, and the cluster's id
 

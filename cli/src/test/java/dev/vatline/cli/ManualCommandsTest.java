@@ -16,7 +16,7 @@ import picocli.CommandLine;
 /** Each command that the manual shows exists, and so does each of its options. */
 class ManualCommandsTest {
     private static final Pattern COMMAND = Pattern.compile("(?m)(?:^|[`(]|[$&] |[.]/)vatline ([a-z][^`#&;|)\\n]*)");
-    private static final Set<String> OF_THE_LAUNCHER = Set.of("test", "audit", "release");
+    private static final Set<String> OF_THE_LAUNCHER = Set.of("test", "audit", "release", "prepare");
 
     /** The first is a file's magic words, and the second takes a whole command. */
     private static final Set<String> UNCHECKED = Set.of("log", "real-loss");

@@ -14,6 +14,7 @@ import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -140,6 +141,35 @@ class ModelSamplesTest {
         }
     }
 
+    interface Holds extends Remote {
+        Promise<List<Long>> place(String account, long hold);
+    }
+
+    static final class HoldBook extends Durable<Void> implements Holds {
+        private static final int LIMIT = 100;
+
+        private final Table<String, List<Long>> holds = table();
+
+        HoldBook(String account) {
+            holds.put(account, new ArrayList<>());
+        }
+
+        @Override
+        public Promise<List<Long>> place(String account, long hold) {
+            if (holds.get(account).size() < LIMIT) {
+                holds.update(account, all -> {
+                    all.add(hold);
+                    return lastTen(all);
+                });
+            }
+            return Promise.of(holds.get(account));
+        }
+
+        private static List<Long> lastTen(List<Long> all) {
+            return new ArrayList<>(all.subList(Math.max(0, all.size() - 10), all.size()));
+        }
+    }
+
     private final World world = World.plan().regions("eu", "us").start();
     private final Client client = world.client("us");
     private final Clerk clerk = client.create("desk", Clerk.class, Blueprint.of(Desk.class));
@@ -164,6 +194,19 @@ class ModelSamplesTest {
         world.settle();
 
         assertThat(client.await(clerk.following())).containsExactly(client.await(ann));
+    }
+
+    @Test
+    void aRowThatTheTurnHasReadIsChangedByUpdate() {
+        Holds holds = client.create("holds", Holds.class, Blueprint.of(HoldBook.class, "ann"));
+        for (long hold = 1; hold < 12; hold++) {
+            var _ = holds.place("ann", hold);
+        }
+
+        assertThat(client.await(holds.place("ann", 12)))
+                .hasSize(10)
+                .startsWith(3L)
+                .endsWith(12L);
     }
 
     @Test
