@@ -12,7 +12,7 @@ Under `spread` that reason does not hold: a region that is cut off commits nothi
 
 **Rules.** A node's *far fellows* are the nodes of other regions that it shares a group with, under `spread`. It commits nothing without one, so asking for one other region's answer stops nothing that could have gone on.
 
-- A node with far fellows starts by its region's clocks only if a node of another region agrees, and none disagrees.
+- Under `spread`, a node starts by its region's clocks only if a node of another region agrees and none disagrees, or if they are most of the cluster's.
 - It suspects a sleep when a far fellow asks for a vote, when a log's connection to one ends, and when it begins to lead. Until a node of another region has answered a later question, its region alone confirms nothing. It asks at once, so the answer often comes before a turn needs it.
 - A wall clock that jumps ahead, and a packet from a later time, were signs already.
 - With the setting, a neighbour's packet no longer vouches for the time. Its mark dies out after eight hops, which a larger region of sleepers could pass within one round trip.
@@ -48,3 +48,13 @@ The setting ends the first, at its price. The [failure model](../docs/failure-mo
 A quarter of the random runs that disturb clocks now have nine nodes. Half of those with three regions have the setting, and end by suspending a whole region. In the midst of other faults that found nothing, since the sleepers always got a sign first. `WrongClockTest` removes the setting's rule, and demands that they notice.
 
 The random runs excuse the time of a cluster whose only node has had a wrong clock. They judged that when the clock went wrong. In one run of `--abandon --moves`, the last other node was removed while it was wrong, and the node then took it. They now also judge it when the clock is set right.
+
+## Second reading
+
+This is an independent reading, by a model.
+
+- **A node with no replica broke the rule for starts.** It has no far fellows, so it started by its region's fast clocks, and its neighbours then took its agreed time. A node that is new or drained is such a node. The rule now holds for every node under `spread` (`RegionClocksTest.aNodeWithNoReplica*`).
+- **Waits.** Under `spread` no kernel has a majority in one region, so a node that can commit can also reach a far fellow. One wait is new: a region is down, the second restarts with clocks that are ahead, and the third loses a connection. Its turns that use time wait until those clocks are set. That is right, since it sees the same if it has slept itself.
+- **Cost.** A far follower that can send but hears nothing asks for votes again and again, and each request costs the next turn that uses time one crossing. A healthy cluster has no such follower.
+- **The four cases: agreed.** In each, the nodes get the same packets in both histories. The first is a choice as well as a limit, since the setting ends it. The last also covers a region that has most of the nodes and starts by wrong clocks, and the failure model now says so.
+- **The changed tests** are as strict where a promise remains. The random runs' excuse for a lone node is wider than it must be, since it then excuses the whole run, but it applies only if that node's clock was wrong while it was alone.

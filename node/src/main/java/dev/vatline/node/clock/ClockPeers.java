@@ -1,7 +1,6 @@
 package dev.vatline.node.clock;
 
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -40,6 +39,7 @@ final class ClockPeers {
 
     private final Map<String, Set<Integer>> jurorsByRegion = new TreeMap<>();
     private final boolean isPioneer;
+    private final boolean isSpread;
 
     /** Under {@code spread}, the nodes of other regions that it shares a group with. It commits nothing without them. */
     private final Set<Integer> farFellows;
@@ -67,10 +67,9 @@ final class ClockPeers {
         List<Member> apart =
                 near.stream().filter(node -> !node.place().equals(own.place())).toList();
         region = idsOf(near.stream());
-        farFellows = idsOf(others.stream()
-                .filter(node -> charter.layout().placement() == Placement.SPREAD
-                        && fellows.contains(node.id())
-                        && !region.contains(node.id())));
+        isSpread = charter.layout().spansRegions();
+        farFellows = idsOf(
+                others.stream().filter(node -> isSpread && fellows.contains(node.id()) && !region.contains(node.id())));
         isPioneer = near.size() <= MOST_NEIGHBOURS
                 || near.stream().filter(node -> node.id() < self).count() % (LEAST_PEERS + 1) == 0;
         otherZones = idsOf(apart.stream());
@@ -174,9 +173,12 @@ final class ClockPeers {
         return speakForRegion(peers) || speakForMostRegions(peers);
     }
 
-    /** Whether a node that starts may go by these and itself. A region's clocks can share one wrong source. */
+    /**
+     * Whether a node that starts may go by these and itself. A region's clocks can share one wrong source. One with no replica
+     * waits too, since its neighbours would take its time.
+     */
     boolean speakAtStart(Set<Integer> peers) {
-        return speakUnopposed(peers) && (farFellows.isEmpty() || !areNear(peers));
+        return speakUnopposed(peers) && !(isSpread && hasOtherRegions() && areNear(peers));
     }
 
     /** Those that survive the loss of the largest region can be under half of the nodes. */

@@ -8,8 +8,6 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.ClusterId;
 import dev.vatline.node.charter.ClusterVersion;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.node.charter.Layout;
-import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
@@ -318,9 +316,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
 
     /** Whether every kernel needs another region to commit, so that a region loses nothing by refusing its clients while it is cut off. */
     private boolean needsOtherRegions() {
-        Layout layout = self.charter().layout();
-        return layout.placement() == Placement.SPREAD
-                && layout.replicas() > 1
+        return self.charter().layout().spansRegions()
                 && !self.map().members().stream().allMatch(this::isInOwnRegion);
     }
 

@@ -10,10 +10,12 @@ import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -54,6 +56,23 @@ class RegionClocksTest {
 
         assertThat(client.await(desk.notes())).isEmpty();
         assertThat(client.await(desk.time())).isCloseTo(world.now(), within(1, ChronoUnit.SECONDS));
+    }
+
+    @Test
+    void aNodeWithNoReplicaDoesNotGiveASpreadRegionItsFastTime() {
+        start(World.plan().spreadReplicas());
+        world.startNode("east-3", "east").crash();
+        var add = new AdminRequest.Amend(new Amendment.Add("east-3", "east", Host.addressOf("east-3")));
+        assertThat(world.await(world.operator("east").ask(add))).isEqualTo(new AdminReply.Done());
+        world.run(Duration.ofSeconds(10));
+        world.nodes().stream().filter(SimulatedNode::isUp).forEach(SimulatedNode::crash);
+
+        world.nodesIn("east").forEach(node -> node.setClockError(TWO_DAYS));
+        world.nodesIn("east").forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(health().problems())
+                .anyMatch(problem -> problem.startsWith("east-0 has found too few other clocks"));
     }
 
     @ParameterizedTest
