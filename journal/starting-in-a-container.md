@@ -17,4 +17,8 @@
 - *`xargs` or `JDK_JAVA_OPTIONS` to split the options.* Small images lack the first. The second prints a note, and its options come before the node's own, so they could override none.
 - *Refusing `0.0.0.0` in every configuration.* It works on one machine, and a cluster's `nodes` can never be edited. So a configuration with a first token, which an earlier release founded, may keep it.
 
+**Second reading.** An independent reading, by a model, found one refusal with no way out. A founder's host such as `127.1`, or a name with
+letters outside ASCII, passed in 0.5.0. The list of founders can never be edited, so such a cluster could not have been upgraded. A configuration
+with a first token now keeps any host, and `ConfigFileTest` demands the refusal of a new one. A path that is now refused has an upgrade step.
+
 **Tests.** `ConfigFileTest`, `AddressTest` and `LauncherIT`.

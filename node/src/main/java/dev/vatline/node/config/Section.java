@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +101,12 @@ final class Section {
     }
 
     Address address(String key) {
+        return address(key, Address::parse);
+    }
+
+    Address address(String key, Function<String, Address> reader) {
         try {
-            return Address.parse(text(key));
+            return reader.apply(text(key).strip());
         } catch (IllegalArgumentException e) {
             throw mistake(key, "must be \"host:port\", with a port from 1 to 65535, and a host name or an IP address");
         }

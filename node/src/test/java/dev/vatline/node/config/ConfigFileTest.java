@@ -111,8 +111,18 @@ class ConfigFileTest {
     @ParameterizedTest
     @ValueSource(strings = {"${POD_IP:-x}:7400", "https://10.0.0.1:7400"})
     void aFoundersAddressThatNobodyCouldDialIsRefused(String address) {
-        assertThatThrownBy(() -> read(SAMPLE.replace("10.0.0.1:7400", address)))
+        assertThatThrownBy(
+                        () -> read(SAMPLE.replace("10.0.0.1:7400", address).replaceFirst("admin_token_sha256.*", "")))
                 .hasMessageContaining(":14: cluster.nodes.address ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"127.1", "0", "münchen-1"})
+    void aClusterOfAnEarlierReleaseKeepsAFoundersUnusualHost(String host) throws IOException {
+        assertThat(read(SAMPLE.replace("10.0.0.2:7400", host + ":7400"))
+                        .listen()
+                        .host())
+                .isEqualTo(host);
     }
 
     @Test
