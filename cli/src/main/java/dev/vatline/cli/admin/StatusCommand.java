@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -81,17 +82,24 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(names = "--all", description = "Show every row, however large the cluster is.")
     private boolean all;
 
+    @Option(
+            names = "--links",
+            description = "Try the link between every two nodes that lead kernels, even among over "
+                    + DeadLinks.MOST_NODES + ". Each such pair then stays connected.")
+    private boolean allLinks;
+
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
     private AdminReply.@Nullable Reports judged;
-    private List<String> problems = List.of();
+    private DeadLinks.Findings findings = new DeadLinks.Findings(List.of(), List.of());
 
     @Override
     public Integer call() throws InterruptedException {
         Status status;
         try {
-            status = digest(operator.await(reports -> problemsOf(reports).isEmpty(), Duration.ofSeconds(waitSeconds)));
+            status = digest(
+                    operator.await(reports -> judge(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
         } catch (IllegalStateException failure) {
             return Diagnosis.refuse(failure, json, ExitCode.SOFTWARE);
         }
@@ -106,12 +114,13 @@ public final class StatusCommand implements Callable<Integer> {
     }
 
     /** Trying the links takes time, so the reports that end a wait are not judged again. */
-    private List<String> problemsOf(AdminReply.Reports reports) {
+    private DeadLinks.Findings judge(AdminReply.Reports reports) {
         if (!reports.equals(judged)) {
             judged = reports;
-            problems = new DeadLinks(reports, operator.client(), CompletableFuture::join).allProblems();
+            var links = new DeadLinks(reports, operator.client(), CompletableFuture::join);
+            findings = allLinks ? links.tryAll() : links.tryIfFew();
         }
-        return problems;
+        return findings;
     }
 
     private Status digest(AdminReply.Reports reports) {
@@ -123,9 +132,10 @@ public final class StatusCommand implements Callable<Integer> {
                 map.version(),
                 reports.clusterVersion(),
                 health.isServing(),
-                problemsOf(reports),
+                judge(reports).problems(),
                 Incidents.waitingWork(health, operator::probe),
-                health.notices(),
+                Stream.concat(judge(reports).untried().stream(), health.notices().stream())
+                        .toList(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
                         .map(node -> row(node, health.node(node.id())))

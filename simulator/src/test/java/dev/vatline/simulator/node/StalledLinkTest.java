@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -13,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StalledLinkTest {
     private final World world = World.plan()
@@ -52,7 +52,9 @@ class StalledLinkTest {
                         List.of(world.leaderOf(4).host()));
         world.run(Duration.ofMinutes(1));
 
-        assertThat(new DeadLinks(operator.status(), world.operator("east"), world::await).allProblems())
+        assertThat(new DeadLinks(operator.status(), world.operator("east"), world::await)
+                        .tryIfFew()
+                        .problems())
                 .singleElement()
                 .asString()
                 .endsWith(": east-1 and west-1");
@@ -80,7 +82,6 @@ class StalledLinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it would connect every pair of nodes", withExceptions = AssertionError.class)
     void anIdleDeadLinkIsNamedAmongOverTwelveLeaders() {
         World large = World.plan()
                 .tuning(Tuning.DEFAULT.withoutDiversions())
@@ -88,7 +89,31 @@ class StalledLinkTest {
                 .nodesPerRegion(7)
                 .start();
 
-        assertThat(deadLinksAfterACut(large)).contains("east-1 and west-1");
+        assertThat(deadLinksAfterACut(large)).endsWith(": east-1 and west-1");
+    }
+
+    @Test
+    void aLargeClusterIsToldThatItsLinksWereNotTriedAndOpensNone() {
+        World large = World.plan().regions("east", "west").nodesPerRegion(7).start();
+        new Operator(large, "east").awaitHealthy();
+        var links = new DeadLinks(new Operator(large, "east").status(), large.operator("east"), _ -> {
+            throw new AssertionError("a link was tried");
+        });
+
+        assertThat(links.tryIfFew().problems()).isEmpty();
+        assertThat(links.tryIfFew().untried())
+                .singleElement()
+                .asString()
+                .startsWith("none of the 91 links between the 14 nodes");
+    }
+
+    @Test
+    void aLinkWhoseTrialFailsOtherwiseIsNotTakenForSound() {
+        operator.awaitHealthy();
+        var links = new DeadLinks(operator.status(), world.operator("east"), _ -> new AdminReply.Refused("no"));
+
+        assertThat(links.tryIfFew().problems()).isEmpty();
+        assertThat(links.tryIfFew().untried()).singleElement().asString().contains("could not be tried: east-0 and");
     }
 
     private static String deadLinksAfterACut(World cluster) {
@@ -101,8 +126,9 @@ class StalledLinkTest {
     }
 
     private static String deadLinksOf(World cluster) {
-        return new DeadLinks(new Operator(cluster, "east").status(), cluster.operator("east"), cluster::await)
-                .find()
-                .orElse("");
+        var findings = new DeadLinks(new Operator(cluster, "east").status(), cluster.operator("east"), cluster::await)
+                .tryAll();
+        assertThat(findings.untried()).isEmpty();
+        return String.join("\n", findings.problems());
     }
 }
