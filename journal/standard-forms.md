@@ -44,6 +44,8 @@ The same readers agreed that a keyed POST with its keys in another order is the 
 
 `GatewayIT.aDecimalInPlainData*` and `WebPortIT.aRequestThatMeansAnotherOrder*` were expected failures. They now assert those two rules, as `plain-decimal.test.js` and `aKeyedRequestWithItsKeysInAnotherOrderIsTheSameRequest`.
 
+The samples gained a map whose only key is `$decimal`. `typescript.test.js` unwraps that one map before it checks types, since the declarations leave the wrapper out.
+
 ## Second reading
 
 This is an independent reading, by a model. Three real nodes went from 0.5.0 through a mixed cluster, the raise, a crash and a restore of a backup from before the raise, with Java clients of both releases.
