@@ -56,6 +56,8 @@ final class Lanes {
                     sendQuietly(
                             () -> scope.own(Objects.requireNonNull(References.handleOf(lookup.ask(question, scope))))));
             known.put(name, new Known(lane, collected));
+        } else if (lane.refusal != null) {
+            lane = lane.refusal;
         }
         lane.holders++;
         return new Share(lane);
@@ -110,6 +112,10 @@ final class Lanes {
         private final LaneName name;
         private final Held reference;
         private int holders;
+
+        /** Once it is broken, later results of {@code service} call a failed promise, so that they do not keep this. */
+        private @Nullable Lane refusal;
+
         private boolean isFlushing;
         private boolean hasUnflushedCalls;
 
@@ -144,6 +150,9 @@ final class Lanes {
                     known.remove(name);
                 }
                 scope.intake.submit(new Work.Release(reference));
+                if (refusal != null) {
+                    refusal.leave();
+                }
             }
         }
 
@@ -153,8 +162,15 @@ final class Lanes {
             Held answer = sendQuietly(
                     () -> scope.own(scope.call(reference, Values.message(LaneName.FLUSH, List.of(), scope))));
             var _ = answer.whenSettled().thenRun(() -> {
-                scope.intake.submit(new Work.Release(answer));
                 synchronized (Lanes.this) {
+                    if (refusal == null
+                            && equals(find(name))
+                            && LaneName.breakShownBy(answer.outcome(), reference.outcome()) != null) {
+                        refusal = new Lane(name, answer);
+                        refusal.holders++;
+                    } else {
+                        scope.intake.submit(new Work.Release(answer));
+                    }
                     isFlushing = false;
                     advance();
                 }

@@ -64,6 +64,9 @@ public sealed interface Act {
      */
     record Trail(long reference) implements OfVat {}
 
+    /** Notes beside a reference's label why the reference is broken, or that it is whole. Sends on it are not affected. */
+    record NoteBreak(long reference, Outcome.@Nullable Failure failure) implements OfVat {}
+
     /** Saves the fields of the turn's object, or of one that the turn made. */
     record Save(long object, Value state) implements OfVat {}
 

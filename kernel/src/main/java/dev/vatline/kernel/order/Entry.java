@@ -105,6 +105,9 @@ public final class Entry {
     @Nullable
     UUID label;
 
+    /** Why a labelled reference is broken, as far as its vat has heard. */
+    Outcome.@Nullable Failure labelBreak;
+
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;
 
@@ -235,6 +238,7 @@ public final class Entry {
         out.number(mentions).number(lastFrame).number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0));
         if (label != null) {
             out.number(LABEL_FOLLOWS).number(label.getMostSignificantBits()).number(label.getLeastSignificantBits());
+            out.optional(labelBreak, Outcome::write);
         }
         out.number(kept).number(keeper).optional(cut, Outcome::write);
         if (Names.isPromise(handle.name)) {
@@ -261,6 +265,7 @@ public final class Entry {
         entry.kept = in.number();
         if (entry.kept == LABEL_FOLLOWS) {
             entry.label = new UUID(in.number(), in.number());
+            entry.labelBreak = in.optional(Outcome::readFailure);
             entry.kept = in.number();
         }
         entry.keeper = in.number();

@@ -38,10 +38,28 @@ public final class Labels {
 
     /** Whether a reference has a label, or is a promise that has settled to an object with one. */
     public boolean covers(long vat, long name) {
+        return bearerOf(vat, name) != null;
+    }
+
+    /** The {@linkplain dev.vatline.wire.Act.NoteBreak break} that is noted beside a reference's label. */
+    public Outcome.@Nullable Failure breakOf(long vat, long name) {
+        Entry bearer = bearerOf(vat, name);
+        return bearer == null ? null : bearer.labelBreak;
+    }
+
+    public void noteBreak(long vat, long name, Outcome.@Nullable Failure failure) {
+        Entry bearer = bearerOf(vat, name);
+        if (bearer != null) {
+            Objects.requireNonNull(entries.edit(vat, bearer.handle.name)).labelBreak = failure;
+        }
+    }
+
+    private @Nullable Entry bearerOf(long vat, long name) {
         Entry entry = isEmpty() ? null : entries.peek(vat, name);
-        return entry != null
-                && (entry.label != null
-                        || (entry.outcome instanceof Outcome.Reference(long object) && covers(vat, object)));
+        if (entry == null || entry.label != null) {
+            return entry;
+        }
+        return entry.outcome instanceof Outcome.Reference(long object) ? bearerOf(vat, object) : null;
     }
 
     public void put(long vat, Entry entry, UUID label) {
@@ -51,6 +69,7 @@ public final class Labels {
             Objects.requireNonNull(entries.edit(vat, earlier)).label = null;
         }
         entry.label = label;
+        entry.labelBreak = null;
         handOver(vat, entry);
     }
 

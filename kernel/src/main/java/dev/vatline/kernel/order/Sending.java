@@ -214,6 +214,7 @@ public final class Sending {
         Entry direct = entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object) : entry;
         entry.cut = null;
         direct.cut = null;
+        clists.labels.noteBreak(vat, reference, null);
         if (Names.isSystemVat(vat)) {
             // A host works for the repair, so it must not wait for that.
             handles.renew(direct.handle);

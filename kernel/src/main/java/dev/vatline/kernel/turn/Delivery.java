@@ -143,6 +143,11 @@ public interface Delivery {
         return false;
     }
 
+    /** The {@linkplain Act.NoteBreak break} that is noted beside a reference's label. */
+    default Outcome.@Nullable Failure labelBreak(long reference) {
+        return null;
+    }
+
     /** Whether this is the plain id of a step that still waits, and was saved before its vat sealed its timers. */
     default boolean isUnsealedTimer(long timer) {
         return false;

@@ -166,6 +166,7 @@ public final class Rules {
             }
             case Act.Renew(long reference) -> use(reference);
             case Act.Trail(long reference) -> use(reference);
+            case Act.NoteBreak note -> use(note.reference());
             case Act.Label label -> use(label.reference());
             case Act.Locate(long object) -> {
                 require(Names.kind(object) == Names.Kind.OBJECT, "is not an object", object);

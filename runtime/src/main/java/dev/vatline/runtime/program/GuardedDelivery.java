@@ -191,6 +191,12 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public Outcome.@Nullable Failure labelBreak(long reference) {
+        requireHeadroom();
+        return read(() -> kernel.labelBreak(reference));
+    }
+
+    @Override
     public int birthKernel() {
         return kernel.birthKernel();
     }

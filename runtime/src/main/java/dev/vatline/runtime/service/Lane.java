@@ -46,8 +46,6 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         } else if (method.equals(BREAK)) {
             breakOff();
             return Outcome.Data.NOTHING;
-        } else if (method.equals(LaneName.FLUSH)) {
-            return Outcomes.of(behindItsCalls().flush(), scope);
         } else if (broken.containsKey("")) {
             return Unattempted.behindARefusal();
         } else if (message.references().length > WorkerDesk.MOST_REFERENCES
@@ -62,6 +60,9 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
             }
             receipts.remove("");
             receipt = null;
+        }
+        if (method.equals(LaneName.FLUSH)) {
+            return Outcomes.of(behindItsCalls().flush(), scope);
         }
         Deferred<Object> answer = newPromise();
         renew(service);

@@ -12,11 +12,11 @@ final class Unattempted {
     }
 
     static Outcome.Failure behindARefusal() {
-        return failure("ServiceFull", "an earlier call on this reference found the backlog full: ask for a new one");
+        return failure("ServiceFull", "an earlier call on this reference found the backlog full: call renewService");
     }
 
     static Outcome.Failure behindALoss() {
-        return failure("Stranded", "an earlier call on this reference may have been lost: ask for a new one");
+        return failure("Stranded", "an earlier call on this reference may have been lost: call renewService");
     }
 
     static Outcome.Failure tooLarge() {

@@ -32,11 +32,13 @@ final class TurnLanes {
     private static final String FLUSHED = "service.flushed";
 
     private final TurnScope scope;
+    private final List<Act> acts;
     private Map<LaneName, NameHandle> given = Map.of();
     private Set<Long> asked = Set.of();
 
-    TurnLanes(TurnScope scope) {
+    TurnLanes(TurnScope scope, List<Act> acts) {
         this.scope = scope;
+        this.acts = acts;
     }
 
     NameHandle find(LaneName lane, boolean renews, Supplier<NameHandle> question) {
@@ -52,6 +54,11 @@ final class TurnLanes {
         UUID label = labelOf(lane);
         long held = renews ? Names.NONE : delivery.labelled(label);
         boolean isHeld = held != Names.NONE && !LaneName.foundNothing(delivery.settled(held));
+        Outcome.Failure broken = isHeld ? delivery.labelBreak(held) : null;
+        if (broken != null && !isMended(held)) {
+            // The reference itself would be held anew by each call or field that got it, and so could never be let go.
+            return scope.broken(broken);
+        }
         NameHandle reference = isHeld ? scope.handle(held) : question.get();
         if (!isHeld) {
             scope.add(new Act.Label(reference.name(), label), 0);
@@ -61,8 +68,17 @@ final class TurnLanes {
         return reference;
     }
 
+    /** Whether this turn has called {@code renew} on it. */
+    private boolean isMended(long lane) {
+        return acts.stream()
+                .anyMatch(act -> act instanceof Act.Renew(long name)
+                        && (name == lane
+                                || new Outcome.Reference(lane)
+                                        .equals(scope.delivery().settled(name))));
+    }
+
     /** Adds the last of a turn's sends. */
-    void flush(List<Act> acts) {
+    void flush() {
         Set<Long> called = Set.of();
         for (Act act : acts) {
             if (act instanceof Act.Send(long target, Value _, long _)
@@ -96,10 +112,13 @@ final class TurnLanes {
                 && Values.methodOf(delivery.message()).equals(FLUSHED);
     }
 
-    /** A flush that failed is no news, since the calls before it tell their own fate. Looking keeps it from the operator's list. */
+    /** Notes whether the lane is broken. Looking at the flush's failure keeps it from the operator's list. */
     static Turn letGo(Delivery flushed) {
-        var _ = flushed.outcome(flushed.message().references()[0]);
-        return new Turn(List.of(), Outcome.Data.NOTHING);
+        long answer = flushed.message().references()[0];
+        long lane = flushed.message().references()[1];
+        Outcome.Failure broken = LaneName.breakShownBy(flushed.outcome(answer), flushed.settled(lane));
+        boolean isNews = (broken == null) != (flushed.labelBreak(lane) == null);
+        return new Turn(isNews ? List.of(new Act.NoteBreak(lane, broken)) : List.of(), Outcome.Data.NOTHING);
     }
 
     /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */

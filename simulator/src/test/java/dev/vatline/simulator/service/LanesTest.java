@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller's calls in one lane keep their order, however it comes by its references. */
 class LanesTest {
@@ -183,6 +184,35 @@ class LanesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A lookup gives a reference of its own", withExceptions = AssertionError.class)
+    void oneCallersLookupsOfAServiceKeepItsOrder() {
+        Till witness = start(ServicePolicy.DEFAULT);
+        Bank first = client.await(client.lookup(NAME, Bank.class));
+        Bank second = client.await(client.lookup(NAME, Bank.class));
+        IntStream.range(0, MANY).forEach(number -> first.note(number, witness));
+        client.await(second.pay(MANY));
+        world.settle();
+
+        assertThat(paid).isSorted();
+    }
+
+    @Test
+    void aVatThatIsAskedForAsAServiceIsCalledAsUsual() {
+        start(ServicePolicy.DEFAULT);
+        Till till = client.service("till", Till.class, "a");
+        client.await(till.pay(0, false));
+        world.settle();
+        client.await(client.service("till", Till.class, "a").pay(1, false));
+        client.await(client.await(client.lookup("till", Till.class)).pay(2, false));
+        client.release(till);
+        world.settle();
+        client.await(client.await(client.lookup("till", Till.class)).pay(3, false));
+
+        assertThat(paid).containsExactly(0, 1, 2, 3);
+        assertThat(world.census().failures()).isZero();
+    }
+
+    @Test
     void aVatsBrokenLaneStaysBrokenUntilItIsRenewed() {
         Till till = start(ServicePolicy.DEFAULT.withBacklogBytes(1));
         client.await(till.keep(false));
@@ -234,7 +264,7 @@ class LanesTest {
         client.await(till.keep(false));
         client.await(till.pay(0, false));
 
-        assertThat(labels()).isZero();
+        assertThat(labelsIn(world)).isZero();
     }
 
     @Test
@@ -323,14 +353,14 @@ class LanesTest {
 
     private void assertNothingIsLeft() {
         world.settle();
-        assertThat(labels()).isZero();
+        assertThat(labelsIn(world)).isZero();
         client.await(client.end(NAME));
         client.close();
         world.assertTablesEmpty();
         assertThat(world.census().failures()).isZero();
     }
 
-    private long labels() {
+    static long labelsIn(World world) {
         return world.kernelIds().stream()
                 .flatMap(kernel -> world.allRows(kernel).stream())
                 .filter(row -> row.key()[0] == Space.LABELS.code())

@@ -1,15 +1,31 @@
 package dev.vatline.values.service;
 
 import dev.vatline.wire.Outcome;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One lane of one service. A caller has one reference for it at a time: see journal/lanes.md. */
 public record LaneName(String service, String lane) {
     /**
      * A caller's runtime sends this behind its calls on a lane, and keeps the reference until the answer. That comes once the
-     * service has queued or refused them all. No Java method has the name. It waits for cluster version 6.
+     * service has queued or refused them all, and is a failure if the reference is broken. No Java method has the name. It waits for cluster version 6.
      */
     public static final String FLUSH = "service.flush";
+
+    private static final Set<String> BREAKS =
+            Set.of("ServiceFull", "ConnectionCut", "Stranded", "VatEnded", "Abandoned");
+
+    /**
+     * How later calls on a lane's reference would fail, or null if it is whole. A flush can also fail alone, as on a vat that is no service.
+     *
+     * @param request the outcome of the request for the lane, if the reference is that promise
+     */
+    public static Outcome.@Nullable Failure breakShownBy(@Nullable Outcome flush, @Nullable Outcome request) {
+        return flush instanceof Outcome.Failure failure
+                        && (BREAKS.contains(failure.type()) || request instanceof Outcome.Failure)
+                ? failure.asNotRun()
+                : null;
+    }
 
     /** Whether a request for a lane found no service, and so gave no reference that could be kept. */
     public static boolean foundNothing(@Nullable Outcome outcome) {

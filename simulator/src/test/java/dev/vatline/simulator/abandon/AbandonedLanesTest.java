@@ -1,0 +1,94 @@
+package dev.vatline.simulator.abandon;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.values.service.ServicePolicy;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A service is lost with the south while a vat's calls and their flush are on their way to it. */
+class AbandonedLanesTest {
+    interface Counter extends Remote {
+        Promise<Integer> count(int number);
+    }
+
+    interface Caller extends Remote {
+        /** Keeps what {@code service} gives, and asks again at once after each failure. */
+        Promise<Integer> insist(int tries);
+
+        Promise<Void> drop();
+    }
+
+    interface CallerSteps {
+        Promise<Integer> tried(Promise<Integer> result, int tries);
+    }
+
+    static final class Insister extends Durable<CallerSteps> implements Caller, CallerSteps {
+        private final String service;
+        private @Nullable Counter kept;
+
+        Insister(String service) {
+            this.service = service;
+        }
+
+        @Override
+        public Promise<Integer> insist(int tries) {
+            kept = directory().service(service, Counter.class, "a");
+            Promise<Integer> result = kept.count(7);
+            return after(result).tried(result, tries - 1);
+        }
+
+        @Override
+        public Promise<Integer> tried(Promise<Integer> result, int tries) {
+            return result.succeeded() || tries == 0 ? result : insist(tries);
+        }
+
+        @Override
+        public Promise<Void> drop() {
+            kept = null;
+            return Promise.done();
+        }
+    }
+
+    private final Site site = Site.small();
+    private final Client client = site.client;
+    private final String name = site.nameInShard(0);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVatThatAsksAgainReachesTheServiceThatReplacesIt(boolean hadItsLane) {
+        create("south");
+        Caller caller = client.await(client.create(
+                site.nameInShard(1),
+                Caller.class,
+                Blueprint.of(Insister.class, name).onKernel(0)));
+        if (hadItsLane) {
+            client.await(caller.insist(1));
+        }
+        site.world.isolate("south");
+        Promise<Integer> lost = caller.insist(1);
+        site.world.run(Duration.ofSeconds(1));
+        site.abandonTheSouth();
+        assertThat(site.failureOf(lost)).isEqualTo("Abandoned");
+        create("east");
+
+        assertThat(client.await(caller.insist(100))).isEqualTo(7);
+        client.await(caller.drop());
+        site.world.run(Duration.ofSeconds(10));
+        assertThat(site.world.allRows(0)).noneMatch(row -> row.key()[0] == Space.LABELS.code());
+    }
+
+    private void create(String region) {
+        client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of(region)));
+        client.serve(name, Counter.class, Promise::of);
+    }
+}
