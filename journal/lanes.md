@@ -37,6 +37,16 @@ whatever its process had asked before. So each `service(...)` still asks, and gi
 ## What counts as a request to renew
 
 `renewService` does. So does letting go, once no call is on its way, as for a reference that a cut broke. Keeping broken lanes for ever would leak, and would stop programs that drop a failed reference as 0.5.0's manual said.
+
+Letting go must be possible. At first `service` gave the broken reference itself, so each call on it sent a flush that kept it, and a field that was overwritten held it anew. A program that retried at once, or had steady traffic, failed for ever, even one that kept nothing.
+Now a broken lane fails its flush, and the caller notes that failure beside the label. `service` then gives a new failed promise, which holds nothing. The note does not affect sends, and `renew` or a flush that succeeds clears it.
+
+| Rejected | Why |
+|---|---|
+| Forget the label when a flush fails | A vat that still holds the lane would have a later call take the refused one's place. |
+| Do that only for jars that never name `renewService` | It is code only for old programs, and a trusted program may have no jar. |
+| Mark the entry as cut | A flush that failed alone would break a sound reference that the program holds. |
+
 A request that failed with `NoSuchVat` gave no reference, so a program that starts before its service does not stay broken.
 
 ## Positions
@@ -63,3 +73,15 @@ five rules in turn, and the runs notice each. Neither runs beside `abandon`, a r
 | `ServicesTest.norDoesOneThatOverrunsByMinutes`, expected to fail | It asked what no node can give. `LanesTest.aReceiverCanRefuse*` has the same history, and demands `UNKNOWN` and that the position shows the attempt to be late. |
 | `ServicesTest.aFullBacklogBreaks*`, `whatIsTooLarge*`, `StrayLanesTest` | They get their second reference from `renewService`. The first now also demands that `service` stays broken. |
 | `LaneAtTheGateTest` | It holds calls by the lane object's name, so it gets its two references to one lane from `lookup`. |
+
+## Second reading
+
+This is an independent reading, by a model. It found the callers that failed for ever, and added `BrokenLanesTest` and `AbandonedLanesTest`, which also cover a full vat and a restore.
+
+- The changed tests above, and those of [HTTP to the outside](http-clients.md#changed-tests), are as strict as before.
+- A late attempt belongs in the failure model: a lost post and a delayed one look alike to every node.
+- The row on order had not wholly ended. Two awaited lookups of a vat give one object, whose calls have an order, but those of a service give two. A handed-over lane and a reference from before the raise are such objects too, so the row is back for those three.
+  A restarted client is no case of it, since its new session has no order against the old one's calls to any vat.
+- A Java client that never calls `release` or `renewService` keeps a broken lane until the collector finds it, which can be long.
+
+Three real nodes went from 0.5.0 to 0.6.0, partly back, and on to the raise, with kills and moves. A client and a worker of each release ran throughout, with posts to an IPv4 and an IPv6 address. All 31,970 calls had the right answer, one key, at most one position, and the promised order.
