@@ -81,7 +81,7 @@ This is an independent reading, by a model. It found the callers that failed for
 - The changed tests above, and those of [HTTP to the outside](http-clients.md#changed-tests), are as strict as before.
 - A late attempt belongs in the failure model: a lost post and a delayed one look alike to every node.
 - The row on order had not wholly ended. Two awaited lookups of a vat give one object, whose calls have an order, but those of a service give two. A handed-over lane and a reference from before the raise are such objects too, so the row is back for those three.
-  A restarted client is no case of it, since its new session has no order against the old one's calls to any vat.
+  It also has a named client that restarts, whose session goes on but whose lanes do not.
 - A Java client that never calls `release` or `renewService` keeps a broken lane until the collector finds it, which can be long.
 
 Three real nodes went from 0.5.0 to 0.6.0, partly back, and on to the raise, with kills and moves. A client and a worker of each release ran throughout, with posts to an IPv4 and an IPv6 address. All 31,970 calls had the right answer, one key, at most one position, and the promised order.

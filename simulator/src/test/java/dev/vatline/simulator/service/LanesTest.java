@@ -197,6 +197,23 @@ class LanesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The new process asks for a new reference", withExceptions = AssertionError.class)
+    void aNamedClientsCallsFollowThoseFromBeforeItsRestart() {
+        start(ServicePolicy.DEFAULT);
+        var process = world.clientProcess("named", "east", options -> options.named("n"));
+        client = process.client();
+        Till known = client.await(client.lookup("till", Till.class));
+        Bank first = client.await(lane());
+        IntStream.range(0, 10 * MANY).forEach(number -> first.note(number, known));
+        client.awaitSaved();
+        client = process.restart();
+        client.await(lane().pay(10 * MANY));
+        world.settle();
+
+        assertThat(paid).isSorted();
+    }
+
+    @Test
     void aVatThatIsAskedForAsAServiceIsCalledAsUsual() {
         start(ServicePolicy.DEFAULT);
         Till till = client.service("till", Till.class, "a");
