@@ -28,7 +28,7 @@ Interim replies, a 204 with a length, and OTLP's four retried statuses were alre
 ## The web port
 
 - A 202's `Location` has the key in a query unless it is plain, since proxies merge slashes in a path.
-- `OPTIONS` on an open page is answered as a GET. Some load balancers probe with it, and a bare 204 would call an unready node ready.
+- `OPTIONS` on an open page is answered as a GET. Some load balancers probe with it, and a bare 204 would call an unready node ready. The first fix missed `/readyz`, since its test asked only `/healthz`.
 - An idle connection lasts 75 s, since load balancers commonly keep theirs for 60. Some keep them for ten minutes, so that is a setting.
 - A Cap'n Web value of an unknown kind fails only its call. Objects inside a `Map` or a `Set` are released. Those inside a kind that does not exist yet stay until the session ends: a search for them could take data for a reference, and release a live one.
 

@@ -8,5 +8,10 @@ public enum Access {
     /** Any token, even while the node refuses its clients. */
     MONITOR,
     ANY_TOKEN,
-    OBSERVER
+    OBSERVER;
+
+    /** Whether it needs no token. */
+    boolean isOpen() {
+        return this == ANYONE || this == BALANCER;
+    }
 }

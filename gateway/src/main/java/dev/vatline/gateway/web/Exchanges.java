@@ -159,7 +159,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
         if (route.access() == Access.BALANCER && lobby.isFull()) {
             throw tooManyConnections();
         }
-        if (route.access() == Access.ANYONE || route.access() == Access.BALANCER) {
+        if (route.access().isOpen()) {
             read(route, head, target, null);
             return;
         }

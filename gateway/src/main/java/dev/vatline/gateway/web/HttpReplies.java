@@ -55,9 +55,7 @@ final class HttpReplies {
                 return always(PREFLIGHT);
             }
             // Some load balancers probe with OPTIONS, and must hear what a GET would.
-            if (route.access() == Access.ANYONE
-                    && route.method().equals(HttpMethod.GET)
-                    && method.equals(HttpMethod.OPTIONS)) {
+            if (route.access().isOpen() && route.method().equals(HttpMethod.GET) && method.equals(HttpMethod.OPTIONS)) {
                 return route;
             }
         }
