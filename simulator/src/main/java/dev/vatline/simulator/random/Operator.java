@@ -24,7 +24,6 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
@@ -352,10 +351,17 @@ final class Operator {
         dead.restart();
     }
 
-    /** It accepts no loss. No twin is running by now, so any empty replica, such as a move's newcomer, may count. */
+    /**
+     * It accepts no loss. No twin is running by now, so any empty replica, such as a move's newcomer, may count. It names only
+     * the group's own nodes, since another may be removed while the request is on its way.
+     */
     static AdminRequest losslessOverride(World world, int group) {
-        List<String> names =
-                world.map().members().stream().map(ClusterMap.Member::name).toList();
+        List<String> names = world.nodes().stream()
+                .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == group))
+                .map(SimulatedNode::name)
+                .filter(name -> world.map().members().stream()
+                        .anyMatch(member -> member.name().equals(name)))
+                .toList();
         return new AdminRequest.OverrideGate(group, new OverrideConsent(names, false));
     }
 

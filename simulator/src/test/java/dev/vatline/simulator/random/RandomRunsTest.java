@@ -90,6 +90,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aSecondGroupIsOverriddenWhileTheFirstOnesLostNodeIsBeingRemoved() {
+        assertThat(RandomRun.of(Setting.abandoningSpread(81_000_137)).failed()).isFalse();
+    }
+
+    @Test
     void everyPromiseHoldsThroughSleepsAndClocksThatAreSteppedInTurn() {
         Tally tally = Tally.of(
                 1,
