@@ -4,6 +4,7 @@ import dev.vatline.runtime.bytecode.StackEffect;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -36,6 +37,13 @@ final class Flow {
                 default -> {}
             }
         }
+    }
+
+    List<String> caughtTypes() {
+        return catches.stream()
+                .flatMap(handler -> handler.catchType().stream())
+                .map(ClassEntry::asInternalName)
+                .toList();
     }
 
     List<Instruction> instructions() {

@@ -6,6 +6,7 @@ import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.runtime.program.CodeReach.Method;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
@@ -41,6 +42,11 @@ final class StartingCode {
     private static final Pattern FINDS_RESOURCES =
             Pattern.compile("java/.*\\.(get(System)?Resource.*|resources|getBundle)|java/util/ServiceLoader\\..*");
 
+    private static final List<Method> OF_EVERY_OBJECT = List.of(
+            new Method("", "equals", "(Ljava/lang/Object;)Z"),
+            new Method("", "hashCode", "()I"),
+            new Method("", "toString", "()Ljava/lang/String;"));
+
     private final CodeReach code;
     private final Libraries libraries;
     private final Class<?> type;
@@ -63,6 +69,7 @@ final class StartingCode {
         boolean leavesTheCode = false;
         for (Method method : reach(roots, each -> instructionsAt(keptPlaces(each, read), each))) {
             Flow flow = code.flowOf(method);
+            flow.caughtTypes().forEach(caught -> words.append(caught).append('\n'));
             for (int place : keptPlaces(method, read)) {
                 words.append(describe(flow.at(place)));
                 Stream.concat(flow.successors(place).stream(), flow.handlers(place).stream())
@@ -80,12 +87,31 @@ final class StartingCode {
         List<Method> reached = new ArrayList<>(roots);
         Set<Method> seen = new HashSet<>(roots);
         for (int i = 0; i < reached.size(); i++) {
-            code.calledBy(instructions.apply(reached.get(i)), reached.get(i), type).stream()
+            List<Instruction> part = instructions.apply(reached.get(i));
+            Stream.concat(
+                            code.calledBy(part, reached.get(i), type).stream(),
+                            part.stream().flatMap(this::runByTheJdk))
                     .map(callee -> callee.isConstant() ? Method.staticBlocks(callee.owner()) : callee)
                     .filter(seen::add)
                     .forEach(reached::add);
         }
         return reached;
+    }
+
+    /** The JDK can list the constants of an enum that it is given, as for an {@code EnumSet}, and compare or print any object. */
+    private Stream<Method> runByTheJdk(Instruction instruction) {
+        if (instruction instanceof ConstantInstruction.LoadConstantInstruction constant
+                && constant.constantEntry() instanceof ClassEntry literal) {
+            return Stream.of(literal.asInternalName())
+                    .filter(name -> code.has(name) && code.parentOutside(name).equals("java/lang/Enum"))
+                    .map(Method::staticBlocks);
+        } else if (instruction instanceof NewObjectInstruction made
+                && !code.isDurable(made.className().asInternalName())) {
+            List<String> owners = code.ancestry(made.className().asInternalName());
+            return OF_EVERY_OBJECT.stream()
+                    .flatMap(method -> code.resolve(owners, method.name(), method.descriptor()).stream());
+        }
+        return Stream.empty();
     }
 
     private List<Integer> keptPlaces(Method method, Set<String> read) {
