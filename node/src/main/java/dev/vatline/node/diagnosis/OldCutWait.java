@@ -9,25 +9,25 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.values.PlainValues;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A {@code whenCut} wait that one of the first two releases saved without its reference, so that it cannot follow that. */
 public record OldCutWait(int kernel, long vat, long id, String step) {
-    /** Reads every saved step of the cluster. */
+    /** Reads every saved step of the cluster. A wait whose vat moves meanwhile is given where it was last seen. */
     public static List<OldCutWait> findAll(Probe probe) {
-        var _ = probe.awaitArrivals();
-        List<OldCutWait> waits = new ArrayList<>();
-        probe.forEach(
-                probe.everywhere(Query.of(Range.all(Space.CONTINUATIONS))),
-                Fact.Continuing.class,
-                (kernel, saved) -> saved.vatOfOldCutWait()
-                        .ifPresent(vat -> waits.add(new OldCutWait(
-                                kernel,
-                                vat,
-                                saved.id(),
-                                PlainValues.label(saved.message().bytes())))));
-        return waits;
+        Map<List<Long>, OldCutWait> waits = new LinkedHashMap<>();
+        Rereading.run(
+                probe,
+                () -> probe.forEach(
+                        probe.everywhere(Query.of(Range.all(Space.CONTINUATIONS))),
+                        Fact.Continuing.class,
+                        (kernel, saved) -> saved.vatOfOldCutWait().ifPresent(vat -> {
+                            String step = PlainValues.label(saved.message().bytes());
+                            waits.put(List.of(vat, saved.id()), new OldCutWait(kernel, vat, saved.id(), step));
+                        })));
+        return List.copyOf(waits.values());
     }
 
     public String vatName(Probe probe) {

@@ -177,7 +177,8 @@ public final class Probe {
         return AuditLog.hasCopies(reports.map());
     }
 
-    boolean awaitsRepairs() {
+    /** Whether an {@code abandon} has begun, and has not finished. */
+    public boolean awaitsRepairs() {
         return !reports.map().unrepaired().isEmpty();
     }
 

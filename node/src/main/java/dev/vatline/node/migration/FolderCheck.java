@@ -81,8 +81,10 @@ public final class FolderCheck {
             }
         }
         return List.of(
-                "A node is running on " + inUse
-                        + ", so its data was not checked. This release's `vatline cluster-version` checks the programs of a running cluster.");
+                ("Warning: a node is running on %s, so of its data only the cluster's version was checked. Its replicas and"
+                                + " its programs were not checked.%nThis release's `vatline cluster-version` checks the programs"
+                                + " of a running cluster, and fails if this release would park one's turns.")
+                        .formatted(inUse));
     }
 
     /** What is left of a kernel that has left its cluster is never served again. */

@@ -45,9 +45,10 @@ final class ProgramsCheck {
         host.history(program)
                 .ifPresentOrElse(
                         history -> checkRollback(host, program, installation.current(), history),
-                        () -> concerns.add(Concern.note(
-                                ("A kernel has no history of the program %s, so it will park a turn that reads a removed"
-                                                + " component. To send it, run `vatline upgrade` with the running jar.")
+                        () -> concerns.add(Concern.beforeInstalling(
+                                ("A kernel has no history of the program %s, so this release will park a turn that reads a"
+                                                + " removed component. To send it, run `vatline upgrade` with the running jar,"
+                                                + " on release 0.4.0 or later. That also resumes such turns.")
                                         .formatted(program))));
     }
 
@@ -111,14 +112,14 @@ final class ProgramsCheck {
                     Claim.REMOVED,
                     program));
         }
-        List<String> changed = new ArrayList<>(past.changedComponents());
-        changed.addAll(past.isNewestChecked() ? List.of() : history.namesInSeveralForms());
+        Set<String> changed = past.changedComponents();
         if (!changed.isEmpty()) {
             concerns.add(Concern.beforeRaising(
                     ("A @Migration of the program %s may change the values of these components, and keeps their names."
-                                    + " The web can be shown an old value under such a name. Add a form that renames them:%n%s")
+                                    + " The web can be shown an old promise's value under such a name, with nothing to say"
+                                    + " which form it is in. Add a form that renames them, and change the web's callers:%n%s")
                             .formatted(program, lines(changed)),
-                    "if each means the same in every form",
+                    "if each means the same in every form, or no web caller reads it any more",
                     Claim.NAMES,
                     program));
         }

@@ -22,6 +22,9 @@ public final class RaiseConditions {
     private final List<Concern> concerns = new ArrayList<>();
     private final List<OldCutWait> waits = new ArrayList<>();
 
+    /** Why some of the cluster could not be checked. No vouch answers these. */
+    private final List<String> gaps = new ArrayList<>();
+
     /** Blocks. A cluster that is past version 5 has none. */
     public RaiseConditions(Probe probe, int clusterVersion) {
         this.probe = probe;
@@ -36,6 +39,13 @@ public final class RaiseConditions {
                             TreeMap::new,
                             Collectors.mapping(OldCutWait::step, Collectors.toList())));
             stepsByVat.forEach((vat, steps) -> concerns.add(ofCutWaits(vat, steps)));
+            if (!probe.silentKernels().isEmpty()) {
+                gaps.add("These kernels do not answer, so their programs and waits were not checked: "
+                        + probe.silentKernels());
+            }
+            if (probe.awaitsRepairs()) {
+                gaps.add("The programs that the lost kernels listed were not checked. Finish `vatline abandon` first.");
+            }
         }
     }
 
@@ -44,9 +54,9 @@ public final class RaiseConditions {
         return texts(concerns.stream());
     }
 
-    /** Whether a program must be mended before a node gets this release. */
+    /** Whether a program must be mended before a node gets this release, or may have to be. */
     public boolean stopsInstalling() {
-        return concerns.stream().anyMatch(Concern::stopsInstalling);
+        return !gaps.isEmpty() || concerns.stream().anyMatch(Concern::stopsInstalling);
     }
 
     /** Why the raise must wait, if an operator vouches for these words. */
@@ -67,11 +77,7 @@ public final class RaiseConditions {
     }
 
     private List<String> texts(Stream<Concern> some) {
-        Stream<String> ofSilence = Stream.of(probe.silentKernels())
-                .filter(kernels -> !kernels.isEmpty())
-                .map(kernels ->
-                        "These kernels do not answer, so their programs and waits were not checked: " + kernels);
-        return Stream.concat(some.map(Concern::text), ofSilence).toList();
+        return Stream.concat(some.map(Concern::text), gaps.stream()).toList();
     }
 
     private static Concern ofCutWaits(String vat, List<String> steps) {

@@ -68,6 +68,9 @@ public final class Conduct {
     /** By the path of an earlier form's component that its migration may change: the path of the present form. */
     final Map<String, String> changedComponents = new TreeMap<>();
 
+    /** The paths that the names of records' present forms would have in each form but the first. Only those can be found changed. */
+    final Set<String> comparedComponents = new TreeSet<>();
+
     /** The saved names of the program's exceptions. */
     final Set<String> exceptions = new TreeSet<>();
 
@@ -168,6 +171,9 @@ public final class Conduct {
             formsWithNoNewName.add(present);
         }
         for (int form = 1; form <= record.migrations().size(); form++) {
+            for (String name : record.record().names()) {
+                comparedComponents.add(Schema.fieldPath(Schema.formPath(path, form + 1), name));
+            }
             for (String name : FormNames.changedBy(record.migrations().get(form - 1), record, code)) {
                 changedComponents.put(Schema.fieldPath(Schema.formPath(path, form), name), present);
             }

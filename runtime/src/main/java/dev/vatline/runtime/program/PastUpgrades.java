@@ -4,6 +4,7 @@ import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,11 +15,10 @@ import java.util.TreeSet;
  *
  * @param unsetFields the fields and tables that old objects may have got with zero or nothing in them, and that no later
  *     migration sets
- * @param changedComponents those of earlier forms whose names the newest version keeps, and whose values it may change
- * @param isNewestChecked false if the newest version could not be loaded
+ * @param changedComponents those whose names are in two forms, and may not mean the same in both. A promise can hold either for
+ *     ever, so they stay though a later form renames them.
  */
-public record PastUpgrades(
-        Schema saved, Set<String> unsetFields, Set<String> changedComponents, boolean isNewestChecked) {
+public record PastUpgrades(Schema saved, Set<String> unsetFields, Set<String> changedComponents) {
     /**
      * Of jars in the order of their versions. One that is absent, or that this release refuses, is left out.
      *
@@ -28,9 +28,9 @@ public record PastUpgrades(
         Schema saved = Schema.empty();
         Conduct last = Conduct.UNKNOWN;
         Set<String> unset = new TreeSet<>();
-        boolean isChecked = false;
+        Set<String> changed = new TreeSet<>();
+        Set<String> compared = new HashSet<>();
         for (Optional<byte[]> jar : jars) {
-            isChecked = false;
             try {
                 if (jar.isPresent()) {
                     Collection<ObjectType> types = LoadedProgram.load(jar.get()).durableTypes();
@@ -44,13 +44,18 @@ public record PastUpgrades(
                     }
                     saved = upgrade.merged();
                     last = conduct;
-                    isChecked = true;
+                    changed.addAll(conduct.changedComponents.keySet());
+                    compared.addAll(conduct.comparedComponents);
                 }
             } catch (ProgramRefused _) {
                 // The next one is compared with the one before it.
             }
         }
-        return new PastUpgrades(saved, unset, isChecked ? last.changedComponents.keySet() : Set.of(), isChecked);
+        new ComponentHistory(history.isComplete() ? history : saved)
+                .namesInSeveralForms().stream()
+                        .filter(component -> !compared.contains(component))
+                        .forEach(changed::add);
+        return new PastUpgrades(saved, unset, changed);
     }
 
     /** What the oldest stored version's constructors set, that a version before it may have lacked, and that no migration sets. The history does not say when a table was added. */

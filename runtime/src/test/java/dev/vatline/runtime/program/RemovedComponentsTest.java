@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A component that an upgrade removed holds up nothing, and is never read again. Rows keep its value until cluster version 6. */
 class RemovedComponentsTest {
@@ -260,6 +261,13 @@ class RemovedComponentsTest {
         sendsHistory = true;
         install(versions.getLast());
         assertThat(kernel.ask(vat, "find")).hasToString("{id=ann}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "With no history, a removal looks like a rollback", withExceptions = AssertionError.class)
+    void oneThatWasRemovedBeforeKernelsKeptHistoriesHoldsUpNoCall() {
+        sendsHistory = false;
+        anOldRowIsPassedOnWithoutIt("call");
     }
 
     @Test

@@ -3,21 +3,30 @@ package dev.vatline.simulator.programs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.diagnosis.HostRows;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.migration.RaiseConditions;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The raise to version 6 waits for what earlier upgrades have left open. A vouch at an upgrade stands for a release that asked for none. */
 class RaiseConditionsTest {
@@ -97,18 +106,69 @@ class RaiseConditionsTest {
         assertRaisedWith("removed:books");
     }
 
-    @Test
-    void aNameThatChangedItsMeaningHoldsTheRaiseUntilAFormRenamesIt() {
+    /** A promise may hold either of the first two forms, and the web is shown both under that name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNameThatChangedItsMeaningNeedsAVouchThoughAFormRenamesIt(boolean areOldVersionsDropped) {
         release("Money sum; record Money(long amount) {}", Intent.DEPLOY);
         release(MONEY.formatted("amount", ""), Intent.UPGRADE, "record:app.Vat.sum", "record:app.Vat.sum.amount");
         assertHeldBy("app.Vat.sum.amount", "names:books");
 
-        release(
-                MONEY.formatted(
-                        "cents",
-                        "@Migration(from = 2) static Money ofCents(Old old) { return new Money(old.amount()); }"),
-                Intent.UPGRADE);
+        String renamed = MONEY.formatted(
+                "cents", "@Migration(from = 2) static Money ofCents(Old old) { return new Money(old.amount()); }");
+        release(renamed, Intent.UPGRADE);
+        if (areOldVersionsDropped) {
+            dropVersionsBefore(renamed);
+        }
+        assertHeldBy(".amount", "names:books");
+        assertRaisedWith("names:books");
+    }
+
+    @Test
+    void aNameThatEveryFormPassesOnNeedsNoVouchThoughVersionsAreDropped() {
+        String pay = "Pay last; record Old(String id) {} record Pay(String id, long %s) { %s }";
+        String from = "@Migration(from = %1$d) static Pay of%1$d(Old old) { return new Pay(old.id(), 1); }";
+        release("Pay last; record Pay(String id) {}", Intent.DEPLOY);
+        release(pay.formatted("euros", from.formatted(1)), Intent.UPGRADE);
+        String third =
+                pay.formatted("cents", from.formatted(1) + from.formatted(2).replace("Old", "Mid"))
+                        + " record Mid(String id, long euros) {}";
+        release(third, Intent.UPGRADE);
+        dropVersionsBefore(third);
+
         assertRaisedWith();
+    }
+
+    private void dropVersionsBefore(String members) {
+        release(members + " int other;", Intent.UPGRADE);
+        client.await(client.frontDesk().prune("books", 1));
+    }
+
+    @Test
+    void aKernelThatHasNoHistoryOfAProgramStopsInstalling() {
+        String till = " interface Open extends Remote {} static class Till extends Durable<Void> implements Open {}";
+        release("record Pay(long cents, long fee) {} Pay last;" + till, Intent.DEPLOY);
+        client.await(
+                client.create("till", Remote.class, Blueprint.of("app.Vat$Till").fromProgram("books")));
+        release("record Pay(long cents) {} Pay last;" + till, Intent.UPGRADE_WITH_REMOVALS);
+        assertThat(conditions().stopsInstalling()).isFalse();
+
+        // Releases before 0.4.0 left that table empty.
+        AdminClient operator = world.operator("east");
+        Administration older = (request, patience) -> operator.ask(
+                request instanceof AdminRequest.Examine(int kernel, Query query)
+                                && query.ranges().stream()
+                                        .anyMatch(range -> Arrays.equals(
+                                                range.from(),
+                                                HostRows.rangeOf(kernel, "histories")
+                                                        .from()))
+                        ? new AdminRequest.Examine(kernel, query.over(List.of(HostRows.rangeOf(kernel, "none"))))
+                        : request,
+                patience);
+        var found = new RaiseConditions(new Probe(older, world::await, (_, _) -> {}), Versions.V5);
+
+        assertThat(found.describe()).anyMatch(text -> text.contains("no history of the program books"));
+        assertThat(found.stopsInstalling()).isTrue();
     }
 
     @Test
@@ -134,6 +194,7 @@ class RaiseConditionsTest {
                 .singleElement()
                 .asString()
                 .contains("do not answer");
+        assertThat(conditions().stopsInstalling()).isTrue();
     }
 
     @Test

@@ -56,6 +56,21 @@ class ClusterVersionTest {
     }
 
     @Test
+    void theCheckOfARunningNodeSaysWhatItDidNotCheck() throws IOException {
+        SavedFolders.copy("format-5-services", data);
+        Path folder = data.resolve("east-0");
+        Charter charter = Migrations.readCharter(DataFolder.load(folder, Charter.FILE));
+        try (var lock = FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            assertThat(FolderCheck.beforeInstalling(folder, charter))
+                    .singleElement()
+                    .asString()
+                    .startsWith("Warning:")
+                    .contains("its programs were not checked", "`vatline cluster-version`");
+        }
+    }
+
+    @Test
     void aNodeDoesNotStartInAClusterThatHasLeftItsReleaseBehind() throws IOException {
         Charter later;
         try (var cluster = SavedCluster.lone(data, NOW)) {
