@@ -6,7 +6,7 @@
 |---|---|---|
 | 0.4.0 and earlier | A new field that is zero in old objects | A migration that sets it, or `empty:PROGRAM` |
 | 0.5.0 and earlier | Values of removed components, which version 6 stops keeping | `removed:PROGRAM` |
-| 0.5.0 and earlier | A name whose meaning a migration changed | A form that renames it, or `names:PROGRAM` |
+| 0.5.0 and earlier | A name whose meaning a migration changed | `names:PROGRAM`, once web callers read a new name |
 | The first two releases | A `whenCut` wait with no reference | The program cancels it, or `cut:VAT`, which runs it |
 
 A note from `node --check` ended none of them, since nothing made anyone read it.
@@ -32,3 +32,14 @@ The history also does not say which release accepted an upgrade, so a field that
 |---|---|
 | `FirstValuesTest.whatAnEarlierReleaseLet*IsNotTakenForZero` | No reader can tell that zero from a real one. `RaiseConditionsTest` checks that the raise waits for it. |
 | `CutWaitsTest.oneThatTheSecondRelease*` | The wait cannot follow a reference that it lacks. The new case checks that an operator finds it and runs it once, and cannot run a sound one. |
+
+## Second reading
+
+An independent reading, by a model. Both changed tests went with their behaviour, and `OldCutWaitsTest` now takes a wait through the whole check. It found these ways past the conditions, which are closed:
+
+- A vat that moved to a kernel which had already been read hid its old wait. The scan now repeats, as those of `why` do.
+- During an unfinished `abandon`, no kernel lists the programs whose names hash to a lost one. The raise waits for its end.
+- Plain `cluster-version` succeeded though a kernel was silent, or lacked a program's history. It now fails.
+
+A restored backup of 0.5.0 stayed at version 5 on real processes, and its raise asked for each vouch. A node that has seen a raise asks for it again if the map loses it, with no new look, since the operator has already answered.
+`node --check` still succeeds on a running node, with a warning. The manual's loop runs it there, and the node's database cannot be opened twice.

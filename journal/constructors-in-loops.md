@@ -24,3 +24,12 @@
 |---|---|
 | `ConstructorWorkTest` | Three cases that were accepted or expected to be now assert the refusal. New cases cover static blocks, swapped fields, resources and the vouch's fingerprint. |
 | `MutatedProgramsTest` | A faithful upgrade may need this one vouch. It is given, so the comparison of old objects with a fresh one still runs. |
+
+## Second reading
+
+An independent reading, by a model. The changed tests are as strict. `MutatedProgramsTest` gives the vouch only to faithful upgrades, so a mutant must still be refused.
+The row about a needless vouch for another statement in a branch ended by the rule. Agreed: the manual states it, and the refusal names its remedy.
+
+Five upgrades were accepted though their loops ran more often, since no instruction named the code that changed. The likeliest was a new constant under `EnumSet.allOf(Currency.class)`. The fingerprint now also has an enum whose class is
+named, the `equals`, `hashCode` and `toString` of each object that is made, and the types that handlers catch.
+A new `static final` object in a class whose other constant a loop reads needs a vouch, since one static block makes both.

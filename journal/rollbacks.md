@@ -26,7 +26,8 @@ It waits for cluster version 6, since a node of 0.5.0 would guess.
 - At cluster version 5, `RemovedValues` keeps removed values exactly as 0.5.0 does, guess included, since a node can still go back to that release. No program can read them in this one. It goes with version 5.
 - While an upgrade is staged, the new version can save a record without the component, and the old one may read it next. So a saved record that lacks a removed component is unreadable, and its turn runs on the staged version.
 - A program that 0.5.0 rolled back across a removal has all its turns parked. The history alone cannot show that, since a kernel gets it before an upgrade's jar. The `RecordHistory` does, which changes only at a switch.
-- A kernel whose program last changed before 0.4.0 has no history, so a removed component looks like a newer version's, and parks. An upgrade to the running jar sends the history, and the check says so.
+- A kernel whose program last changed before 0.4.0 has no history, so a removed component looks like a newer version's, and parks. An upgrade to the running jar sends the history, and the check fails until then.
+  It stays a known issue. Taking the component for removed would lose a rolled-back one, and a kernel that fetched the history itself would need a request that 0.5.0's hosts lack.
 
 **Wrong guesses.**
 
@@ -46,3 +47,14 @@ It waits for cluster version 6, since a node of 0.5.0 would guess.
 | `RandomRemovalsTest` | The model also predicts each refusal of an upgrade and of a rollback. |
 | `RandomHistoriesTest`, `RandomVersionsTest` | The final state is compared as before. A read of a newer record must now park, and in the first most records leave the third version's component zero, so that older versions still run. |
 | `VersionsTest`, `RollbacksTest`, `FeedsTest` | Five cases expect a parked turn, or use an unknown field in place of an unknown component. Each still checks what the newer version reads afterwards. |
+
+## Second reading
+
+An independent reading, by a model.
+
+- The changed tests are as strict, or went with a history that is now refused. One was not: the expected failure for a kernel with no history had become a test of its remedy. It is back, with its row.
+- `RandomHistoriesTest` leaves a component zero in three records of four. That is sound, since a record with a value must park, and the test asserts that it does.
+- Another program's result still parks a step, but only after `rollback --park`, which promises that. Agreed that its row has ended.
+- Sixteen more shapes were taken back across a change, among them generic, sealed and recursive records, maps' keys, arrays, and one class in the place of two. None lost a component.
+- On real processes, with nodes of both releases leading kernels, either release's command upgraded and rolled back seven programs. 0.5.0 found the values of a component that this release had removed.
+  A rollback across a component is accepted if a node of 0.5.0 leads the program's part of the directory. Kernels of this release then park, and run those calls once the program goes forward.
