@@ -6,6 +6,7 @@ import dev.vatline.client.Relay;
 import dev.vatline.client.Worker;
 import dev.vatline.node.ServicePosts;
 import dev.vatline.node.outbound.PostClient;
+import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import java.security.SecureRandom;
@@ -90,7 +91,7 @@ public final class PostWorkers implements ServicePosts.Workers {
 
     private Running startWorker(Key key) {
         ServicePosts.Site node = Objects.requireNonNull(site);
-        http = http == null ? new PostClient() : http;
+        http = http == null ? new PostClient(Version.NAME) : http;
         var options = ClientOptions.of(List.of(node.address().get()), null, node.token())
                 .onKernel(key.kernel);
         Relay relay = new Relay(options, loop, node.dialer(), new SecureRandom(), node.mostPacketBytes())

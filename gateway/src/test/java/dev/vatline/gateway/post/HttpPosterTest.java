@@ -67,7 +67,7 @@ class HttpPosterTest {
     private final AtomicInteger connections = new AtomicInteger();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final InMemoryDnsResolver names = new InMemoryDnsResolver();
-    private PostClient http = new PostClient(names, Duration.ofHours(1));
+    private PostClient http = new PostClient("test", names, Duration.ofHours(1));
     private final ReplyMemory replies = new ReplyMemory(HttpPoster.MOST_REPLY_BYTES);
     private HttpPoster poster = newService();
     private final List<String> headLines = new CopyOnWriteArrayList<>();
@@ -289,7 +289,7 @@ class HttpPosterTest {
     @Test
     void aBusyConnectionEndsAtItsLifetime() {
         http.close();
-        http = new PostClient(names, Duration.ofMillis(20));
+        http = new PostClient("test", names, Duration.ofMillis(20));
         poster = newService();
         post().ending.join();
         names.add("bank.test", InetAddress.ofLiteral("127.0.0.2"));

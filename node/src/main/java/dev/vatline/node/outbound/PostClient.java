@@ -2,7 +2,6 @@ package dev.vatline.node.outbound;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.vatline.node.telemetry.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProxySelector;
@@ -67,11 +66,12 @@ public final class PostClient implements AutoCloseable {
 
     private final CloseableHttpClient http;
 
-    public PostClient() {
-        this(SystemDefaultDnsResolver.INSTANCE, LIFETIME);
+    /** @param release of Vatline, for the {@code User-Agent} */
+    public PostClient(String release) {
+        this(release, SystemDefaultDnsResolver.INSTANCE, LIFETIME);
     }
 
-    public PostClient(DnsResolver names, Duration lifetime) {
+    public PostClient(String release, DnsResolver names, Duration lifetime) {
         var heads = Http1Config.custom()
                 .setMaxLineLength(ReplyHead.MOST_BYTES)
                 .setMaxHeaderCount(MOST_TRAILERS)
@@ -96,7 +96,7 @@ public final class PostClient implements AutoCloseable {
         http = HttpClients.custom()
                 .setConnectionManager(connections)
                 .setProxySelector(ProxySelector.getDefault())
-                .setUserAgent("Vatline/" + Version.NAME)
+                .setUserAgent("Vatline/" + release)
                 .setDefaultRequestConfig(RequestConfig.custom()
                         .setAuthenticationEnabled(false)
                         .setProtocolUpgradeEnabled(false)

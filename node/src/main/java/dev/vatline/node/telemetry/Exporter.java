@@ -94,7 +94,7 @@ public final class Exporter implements AutoCloseable {
         try {
             // The HTTP client is slow to load, so it waits for the first span.
             List<TraceSpan> batch = nextBatch();
-            try (PostClient http = new PostClient()) {
+            try (PostClient http = new PostClient(Version.NAME)) {
                 while (true) {
                     int kept = post(http, batch);
                     exported.add(kept);

@@ -8,6 +8,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.runtime.vat.Uuids;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
@@ -67,7 +68,7 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
-        UUID key = id == null ? globalId() : id.key();
+        UUID key = id == null ? globalId() : Uuids.keyOf(id);
         Service queue = receipt == null ? service : receipt;
         queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
         // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
