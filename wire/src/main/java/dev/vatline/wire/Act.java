@@ -1,7 +1,6 @@
 package dev.vatline.wire;
 
 import dev.vatline.base.Names;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ public sealed interface Act {
      * Lets the vat's later turns find a reference by a label, for as long as the vat holds it. The label does not keep the
      * reference, and is taken from any other that has it. From cluster version 6 on.
      */
-    record Label(long reference, UUID label) implements OfVat {}
+    record Label(long reference, LabelId label) implements OfVat {}
 
     /**
      * Lets the turn's last send on a reference pass a cut, if an earlier one of this turn was taken. That send is small, and only asks

@@ -9,8 +9,8 @@ import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.stream.Position;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a c-list: what one holder knows of one object, resolver or promise. */
@@ -103,7 +103,7 @@ public final class Entry {
 
     /** See {@link Labels}. */
     @Nullable
-    UUID label;
+    LabelId label;
 
     /** Why a labelled reference is broken, as far as its vat has heard. */
     Outcome.@Nullable Failure labelBreak;
@@ -237,7 +237,7 @@ public final class Entry {
         handle.write(out);
         out.number(mentions).number(lastFrame).number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0));
         if (label != null) {
-            out.number(LABEL_FOLLOWS).number(label.getMostSignificantBits()).number(label.getLeastSignificantBits());
+            out.number(LABEL_FOLLOWS).number(label.high()).number(label.low());
             out.optional(labelBreak, Outcome::write);
         }
         out.number(kept).number(keeper).optional(cut, Outcome::write);
@@ -264,7 +264,7 @@ public final class Entry {
         entry.isLingering = originAndLingering % 2 == 1;
         entry.kept = in.number();
         if (entry.kept == LABEL_FOLLOWS) {
-            entry.label = new UUID(in.number(), in.number());
+            entry.label = new LabelId(in.number(), in.number());
             entry.labelBreak = in.optional(Outcome::readFailure);
             entry.kept = in.number();
         }

@@ -5,9 +5,9 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ public final class Labels {
     }
 
     /** The usable reference that has a label, or {@link Names#NONE}. */
-    public long find(long vat, UUID label) {
+    public long find(long vat, LabelId label) {
         Long name = index.peek(vat, slotOf(label));
         Entry entry = name == null ? null : entries.peek(vat, name);
         return entry != null && label.equals(entry.label) && entry.isUsable() ? entry.handle.name : Names.NONE;
@@ -62,7 +62,7 @@ public final class Labels {
         return entry.outcome instanceof Outcome.Reference(long object) ? bearerOf(vat, object) : null;
     }
 
-    public void put(long vat, Entry entry, UUID label) {
+    public void put(long vat, Entry entry, LabelId label) {
         remove(vat, entry);
         Long earlier = index.put(vat, slotOf(label), entry.handle.name);
         if (earlier != null) {
@@ -75,7 +75,7 @@ public final class Labels {
 
     /** Moves the label of a promise that has settled to an object. */
     void handOver(long vat, Entry promise) {
-        UUID label = promise.label;
+        LabelId label = promise.label;
         if (label != null && promise.outcome instanceof Outcome.Reference(long object)) {
             put(vat, Objects.requireNonNull(entries.edit(vat, object)), label);
         }
@@ -102,7 +102,7 @@ public final class Labels {
         }
     }
 
-    private static long slotOf(UUID label) {
-        return label.getMostSignificantBits() >>> 1;
+    private static long slotOf(LabelId label) {
+        return label.high() >>> 1;
     }
 }

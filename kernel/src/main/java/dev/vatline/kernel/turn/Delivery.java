@@ -4,11 +4,11 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +134,7 @@ public interface Delivery {
     }
 
     /** The reference that the vat holds under a {@linkplain Act.Label label}, or {@link Names#NONE}. */
-    default long labelled(UUID label) {
+    default long labelled(LabelId label) {
         return Names.NONE;
     }
 

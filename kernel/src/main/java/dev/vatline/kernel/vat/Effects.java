@@ -11,12 +11,12 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -192,7 +192,7 @@ public record Effects(
             case Act.RetryParked(String program) -> installed(program);
             case Act.OpenSession open -> openSession.accept(open);
             case Act.MoveVat move -> moveVat.accept(move);
-            case Act.Label(long reference, UUID label) ->
+            case Act.Label(long reference, LabelId label) ->
                 protocol.clists.labels.put(actor.vat(), protocol.clists.use(actor.vat(), reference), label);
             case Act.NoteBreak note -> protocol.clists.labels.noteBreak(actor.vat(), note.reference(), note.failure());
             case Act.Locate(long object) -> protocol.sending.locate(actor.vat(), object);

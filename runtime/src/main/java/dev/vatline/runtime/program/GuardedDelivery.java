@@ -5,11 +5,11 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -179,7 +179,7 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
-    public long labelled(UUID label) {
+    public long labelled(LabelId label) {
         requireHeadroom();
         return read(() -> kernel.labelled(label));
     }

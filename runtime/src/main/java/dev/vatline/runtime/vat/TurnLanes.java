@@ -9,6 +9,7 @@ import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Supplier;
 
 /**
@@ -51,7 +51,7 @@ final class TurnLanes {
             given = new HashMap<>();
             asked = new HashSet<>();
         }
-        UUID label = labelOf(lane);
+        LabelId label = labelOf(lane);
         long held = renews ? Names.NONE : delivery.labelled(label);
         boolean isHeld = held != Names.NONE && !LaneName.foundNothing(delivery.settled(held));
         Outcome.Failure broken = isHeld ? delivery.labelBreak(held) : null;
@@ -122,14 +122,14 @@ final class TurnLanes {
     }
 
     /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */
-    private static UUID labelOf(LaneName lane) {
+    private static LabelId labelOf(LaneName lane) {
         String text = lane.service() + "\0" + lane.lane();
         ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * text.length());
         chars.asCharBuffer().put(text);
         try {
             ByteBuffer digest =
                     ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(chars.array()));
-            return new UUID(digest.getLong(), digest.getLong());
+            return new LabelId(digest.getLong(), digest.getLong());
         } catch (NoSuchAlgorithmException impossible) {
             throw new IllegalStateException(impossible);
         }
