@@ -242,6 +242,37 @@ class EscapedVatsTest {
     @ParameterizedTest
     @EnumSource(Moment.class)
     void itGetsAnAnswerThatHoldsAnObjectAPromiseAndAResolver(Moment moment) {
+        Teller source = giveAGift(moment);
+        if (moment != Moment.AFTER_THE_LOSS) {
+            site.loseTheSouth();
+        }
+
+        site.repair();
+        site.client.await(source.tell(5));
+
+        assertThat(heard()).containsExactlyInAnyOrder("gift", "object 7", "promise 5");
+        assertThat(site.client.await(teller.thanks())).isEqualTo(9);
+        site.world.settle();
+        site.tools.assertFinished(false);
+    }
+
+    @Test
+    void itGetsAnAnswerWhosePromiseResolvesWhileTheLostKernelHoldsIt() {
+        Teller source = giveAGift(Moment.TAKEN_IN_SILENCE);
+        site.client.await(source.tell(5));
+        site.world.run(Duration.ofSeconds(5));
+        site.loseTheSouth();
+
+        site.repair();
+
+        assertThat(heard()).containsExactlyInAnyOrder("gift", "object 7", "promise 5");
+        assertThat(site.client.await(teller.thanks())).isEqualTo(9);
+        site.world.settle();
+        site.tools.assertFinished(false);
+    }
+
+    /** Returns the source of the gift's promise. */
+    private Teller giveAGift(Moment moment) {
         site = Site.large();
         teller = site.client.await(site.client.create(
                 "teller", Teller.class, Blueprint.of(SlowTeller.class).onKernel(3)));
@@ -265,17 +296,7 @@ class EscapedVatsTest {
         site.world.run(Duration.ofSeconds(1));
         site.client.await(teller.give(source));
         site.world.run(Duration.ofSeconds(1));
-        if (moment != Moment.AFTER_THE_LOSS) {
-            site.loseTheSouth();
-        }
-
-        site.repair();
-        site.client.await(source.tell(5));
-
-        assertThat(heard()).containsExactlyInAnyOrder("gift", "object 7", "promise 5");
-        assertThat(site.client.await(teller.thanks())).isEqualTo(9);
-        site.world.settle();
-        site.tools.assertFinished(false);
+        return source;
     }
 
     @Test
