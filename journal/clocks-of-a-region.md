@@ -47,7 +47,7 @@ The setting ends the first, at its price. The [failure model](../docs/failure-mo
 
 A quarter of the random runs that disturb clocks now have nine nodes. Half of those with three regions have the setting, and end by suspending a whole region. In the midst of other faults that found nothing, since the sleepers always got a sign first. `WrongClockTest` removes the setting's rule, and demands that they notice.
 
-The random runs excuse the time of a cluster whose only node has had a wrong clock. They judged that when the clock went wrong. In one run of `--abandon --moves`, the last other node was removed while it was wrong, and the node then took it. They now also judge it when the clock is set right.
+The random runs excuse the time of a cluster whose only node has had a wrong clock. They judged that when the clock went wrong. In one run of `--abandon --moves`, the last other node was removed while it was wrong, and the node then took it. They now also judge it when the clock is set right. They also overlooked the faults that follow an `abandon`, as in seed 82000063, where the last node restarted by a clock that was 36 minutes ahead.
 
 ## Second reading
 

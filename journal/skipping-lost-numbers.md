@@ -93,3 +93,6 @@ This was an independent reading, by a model. It also covers [moved failures](bug
 
 The changed tests are as strict, with two remarks. `Leftovers` allows eight skips for each link, which the design needs, and still fails on a missing stretch.
 `StoreTest.aRestartSkipsAll*` went with its row. The checks of `Census.anomalies` are back.
+
+Two runs of `--spread --abandon` never removed their lost nodes, and both were faults of the simulated operator. With seed 78000086 it did not vouch for a move's empty newcomer, which `override` now demands.
+With 81000137 it vouched for every member, and one was removed before the request arrived.

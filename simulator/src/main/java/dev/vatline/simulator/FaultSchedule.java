@@ -61,7 +61,6 @@ public final class FaultSchedule {
     private @Nullable Twin twin;
     private int twins;
     private boolean isDamagePending;
-    private boolean hasMisledOnlyNode;
     private boolean isStopped;
 
     FaultSchedule(World world, Set<Fault> kinds, boolean isReplicated, Duration meanGap) {
@@ -86,11 +85,6 @@ public final class FaultSchedule {
 
     public int count(Fault kind) {
         return counts.getOrDefault(kind, 0);
-    }
-
-    /** Whether {@link Fault#WRONG_CLOCK} has struck a cluster of one node, whose time may then be wrong for good. */
-    public boolean hasMisledOnlyNode() {
-        return hasMisledOnlyNode;
     }
 
     /**
@@ -263,13 +257,13 @@ public final class FaultSchedule {
     }
 
     private void missetClock(SimulatedNode node) {
-        hasMisledOnlyNode |= world.map().members().size() == 1;
+        world.noteWrongClock();
         SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
         misclocked = culprit;
         Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);
         during(() -> culprit.setClockError(error), () -> {
             // The others may have been removed meanwhile.
-            hasMisledOnlyNode |= world.map().members().size() == 1;
+            world.noteWrongClock();
             culprit.setClockError(Duration.ZERO);
         });
         if (random.nextBoolean()) {

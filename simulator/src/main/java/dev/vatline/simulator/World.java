@@ -65,6 +65,7 @@ public final class World {
     private final Fleet fleet;
     private final boolean isReplicated;
     private final List<FaultSchedule> schedules = new ArrayList<>();
+    private boolean hasMisledOnlyNode;
 
     World(Plan plan) {
         engine = new Engine(plan.seed);
@@ -289,6 +290,15 @@ public final class World {
         FaultSchedule schedule = new FaultSchedule(this, kinds, isReplicated, meanGap);
         schedules.add(schedule);
         return schedule;
+    }
+
+    /** Whether {@link Fault#WRONG_CLOCK} has struck a cluster of one node, whose time may then be wrong for good. */
+    public boolean hasMisledOnlyNode() {
+        return hasMisledOnlyNode;
+    }
+
+    void noteWrongClock() {
+        hasMisledOnlyNode |= map().members().size() == 1;
     }
 
     /** Ends every fault, and restarts the nodes that are down. What a disk has lost stays lost. */

@@ -41,7 +41,6 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -74,7 +73,6 @@ public final class RandomRun {
     private @Nullable LostNodes loss;
     private final Set<String> survivors = new TreeSet<>();
     private boolean areFaultsOn;
-    private BooleanSupplier isTimeLost = () -> false;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -117,7 +115,6 @@ public final class RandomRun {
         long spanMillis = setting.temperament().spanMillis();
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), setting.faultGap(dice));
-        isTimeLost = schedule::hasMisledOnlyNode;
         schedule.aimAtConsensus();
         if (setting.hasTwins()) {
             schedule.startTwins();
@@ -223,7 +220,7 @@ public final class RandomRun {
         AtomicReference<@Nullable World> started = new AtomicReference<>();
         Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
                 .map(world -> new Event.Timed(
-                        world.now().toEpochMilli(), isTimeLost.getAsBoolean() ? Long.MAX_VALUE : slack.toMillis()));
+                        world.now().toEpochMilli(), world.hasMisledOnlyNode() ? Long.MAX_VALUE : slack.toMillis()));
         LongSupplier trueMillis = () -> Optional.ofNullable(started.get())
                 .map(world -> world.now().toEpochMilli())
                 .orElse(0L);
