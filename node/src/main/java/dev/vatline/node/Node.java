@@ -254,6 +254,11 @@ public final class Node implements Acceptor {
         adminRouter.setDevelopment(isDevelopment);
     }
 
+    /** Gives it the {@code admin_token_sha256} of its configuration, if that has one. */
+    public void setOldDigest(@Nullable String digest) {
+        self.setOldDigest(digest);
+    }
+
     /** While it has posts under way, a drain does not remove it. */
     void setPosting(boolean isPosting) {
         self.setPosting(isPosting);

@@ -88,6 +88,7 @@ public final class NodeProcess implements AutoCloseable {
         node = Node.start(
                 config.name(), config.firstCharter(), tuning, machine, map -> opener(map, config, culprits), bugs);
         node.setDevelopment(config.isDevelopment());
+        node.setOldDigest(config.oldDigest());
         new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         posts.serve(
                 node,

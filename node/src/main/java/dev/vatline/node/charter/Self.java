@@ -37,6 +37,7 @@ public final class Self implements Topology {
     private volatile Known known;
     private volatile long savedVersion;
     private volatile @Nullable Token ownToken;
+    private volatile @Nullable String oldDigest;
     private volatile boolean isPosting;
     private volatile boolean knowsTokens = true;
     private volatile boolean isAlone;
@@ -198,6 +199,15 @@ public final class Self implements Topology {
     /** Adds a token for this process's own clients, which is in no charter. */
     public void setOwnToken(Token token) {
         ownToken = token;
+    }
+
+    /** That of the first token, if its configuration is from a release up to 0.5.0. */
+    public @Nullable String oldDigest() {
+        return oldDigest;
+    }
+
+    public void setOldDigest(@Nullable String digest) {
+        oldDigest = digest;
     }
 
     /** False while its charter is only that of its configuration, which may list nodes that were removed long ago. */

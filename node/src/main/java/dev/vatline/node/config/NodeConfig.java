@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
  * @param id given if the file says that its cluster has been founded, by {@code cluster.id} or a first token's digest
+ * @param oldDigest the first token's, if a release up to 0.5.0 founded the cluster
  * @param origin null unless the cluster is founded from a backup
  * @param isDevelopment whether the cluster was founded with one replica for data that may be lost. It never gains a node.
  * @param collectCyclesMillis the least time between two searches for cycles
@@ -38,6 +39,7 @@ public record NodeConfig(
         Tracing tracing,
         Charter founding,
         OptionalLong id,
+        @Nullable String oldDigest,
         @Nullable Origin origin,
         boolean isDevelopment,
         Tuning tuning,

@@ -17,6 +17,7 @@ import dev.vatline.node.balance.Shift;
 import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
@@ -481,8 +482,24 @@ public final class MapLeader {
                 : new AdminReply.Done();
     }
 
+    /**
+     * An earlier release's first map had the first token, and may be stored nowhere. The first map of this release has none, so a
+     * cluster that never changed its map gets a second one with that token. Empty folders elect no leader that could do this.
+     */
+    private void keepOldFirstToken() {
+        String digest = self.oldDigest();
+        if (digest != null && (latest.version() == 1 || latest.tokens().isEmpty())) {
+            CharterDraft draft = new CharterDraft(latest);
+            if (draft.tokens.isEmpty()) {
+                draft.tokens.add(Founding.firstToken(digest));
+            }
+            commit(draft.finish().withVersion(latest.version() + 1), _ -> {});
+        }
+    }
+
     private void plan() {
         timer = loop.schedule(PLAN_NANOS, this::plan);
+        keepOldFirstToken();
         refresh();
         summonAbsent();
         records.commit();

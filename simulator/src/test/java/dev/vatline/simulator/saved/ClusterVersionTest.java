@@ -40,6 +40,19 @@ class ClusterVersionTest {
         }
     }
 
+    /** These never changed their maps, so only their configurations have the token. */
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1-replicated", "format-2-replicated"})
+    void aFirstTokenThatNoFolderHasStaysTheAdministrator(String name) throws IOException {
+        SavedFolders.copy(name, data);
+        try (var cluster = SavedCluster.replicated(data, NOW)) {
+            cluster.settle();
+
+            assertThat(cluster.charters()).allMatch(charter -> charter.tokens().size() == 1);
+            cluster.raiseTo(Versions.V6);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"format-3-in-flight", "format-4-services"})
     void aFolderFromBeforeVersionFivePassesItsCheckOnlyOnceItsNodeHasStopped(String name) throws IOException {

@@ -46,6 +46,7 @@ import dev.vatline.simulator.network.SimulatedNetwork;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -113,6 +114,10 @@ final class SavedCluster implements AutoCloseable {
                 Tokens.digest(NO_SECRET),
                 founders,
                 backup == null ? null : backup.manifest().origin());
+        if (backup == null && folders.stream().anyMatch(folder -> Files.exists(folder.resolve("owner")))) {
+            // As a node reads the configuration that an earlier release left.
+            founding = Founding.withoutToken("saved", layout, Tokens.digest(NO_SECRET), founders, null);
+        }
         for (int number = 0; number < founders.size(); number++) {
             if (backup != null) {
                 restore(backup, founding, names.get(number), folders.get(number));
@@ -370,6 +375,9 @@ final class SavedCluster implements AutoCloseable {
                 bug -> {
                     throw new AssertionError("a kernel threw", bug);
                 });
+        if (founding.tokens().isEmpty()) {
+            node.setOldDigest(Tokens.digest(NO_SECRET));
+        }
         if (isNew) {
             node.permitFounding();
         }
