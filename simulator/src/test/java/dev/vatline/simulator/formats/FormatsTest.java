@@ -28,7 +28,11 @@ class FormatsTest {
             "node.peer.PeerMessage",
             "runtime.host.Host",
             "runtime.host.HostSteps",
-            "runtime.host.SystemObject");
+            "runtime.host.SystemObject",
+            "runtime.service.CallQueue",
+            "runtime.service.Lane",
+            "runtime.service.Service",
+            "values.service.WorkerDesk");
 
     @Test
     void noFormChangesWithoutANewVersion() throws Exception {

@@ -62,14 +62,15 @@ class SavedKeysTest {
         }
     }
 
-    @Test
-    void aSetOfAlikeItemsInTheSameOrderGetsItsResult(@TempDir Path data) throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSetOfAlikeItemsInTheSameOrderGetsItsResult(boolean areKnown, @TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();
                 Client client = open(cluster)) {
             assertReused(client, net(client, true, "ac", "bb"), Certainty.UNKNOWN);
-            Promise<Integer> retry = net(client, true, "ab", "bc");
+            Promise<Integer> retry = net(client, areKnown, "ab", "bc");
             cluster.runUntil(retry::isSettled);
 
             assertThat(retry.failure()).isEmpty();

@@ -7,6 +7,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
@@ -39,6 +40,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  * keys with and without results, a folded chain, a timer and a parked step. In the folders the service and two vats are also moving.
  */
 class SavedServicesTest {
+    /** The methods of {@link Branch} that the waiting calls use. */
+    interface Desk extends Remote {
+        Promise<Integer> note(String line);
+
+        Branch hop(String line, Branch next);
+    }
+
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final Instant DUE = WRITTEN.plus(Duration.ofHours(1));
     private static final Instant READ = DUE.plus(Duration.ofHours(1));
@@ -76,6 +84,46 @@ class SavedServicesTest {
             }
         });
         assertThat(lengths).containsOnlyOnce(3);
+    }
+
+    @Test
+    void callsThatVersionFourSavedWithNoIdGetTheSameOnesAfterARestore(@TempDir Path data) {
+        List<String> first;
+        try (var cluster = SavedCluster.restored(data.resolve("first"), READ, Restore.open(backupOf(4)))) {
+            cluster.settle();
+            cluster.backUp(data.resolve("backup"), READ);
+            first = idsOfWaitingCalls(cluster);
+        }
+
+        try (var cluster = SavedCluster.restored(data.resolve("second"), READ, Restore.open(data.resolve("backup")))) {
+            assertThat(idsOfWaitingCalls(cluster))
+                    .hasSize(2)
+                    .doesNotHaveDuplicates()
+                    .containsExactlyElementsOf(first);
+        }
+    }
+
+    /** Sends the calls that wait in the gate's promises to a service. */
+    private static List<String> idsOfWaitingCalls(SavedCluster cluster) {
+        Client client = open(cluster);
+        List<String> ids = new ArrayList<>();
+        client.await(client.frontDesk().createService("desk", ServicePolicy.DEFAULT, Optional.empty()));
+        var _ = client.serve("desk", Desk.class, new Desk() {
+            @Override
+            public Promise<Integer> note(String line) {
+                ids.add(client.callId().toString());
+                return Promise.of(0);
+            }
+
+            @Override
+            public Branch hop(String line, Branch next) {
+                ids.add(client.callId().toString());
+                return next;
+            }
+        });
+        client.lookup("gate", Branch.class).decide(client.await(client.lookup("desk", Branch.class)));
+        cluster.settle();
+        return ids.stream().sorted().toList();
     }
 
     @Test
