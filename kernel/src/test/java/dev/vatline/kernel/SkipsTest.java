@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.MemoryRows;
@@ -24,7 +25,7 @@ class SkipsTest {
     private static final int WITNESS = 3;
     private static final int COURIER = 4;
 
-    private final Script script = new Script(Settings.DEFAULT, 5);
+    private final Script script = new Script(Settings.DEFAULT, 5, Versions.V5);
     private final Machine sender = script.rig.machines.get(SENDER);
     private final long aide = script.vat("aide", SENDER);
 

@@ -28,7 +28,6 @@ class StaleReferencesTest {
         });
         script.on("drop", play -> play.act(new Act.Save(play.self(), value("nothing"))));
         script.on("give", play -> play.returns(object));
-        script.rig.raiseVersion();
         long aide = script.vat("aide", HOLDER);
         long maker = script.vat("maker", HOME);
         Caller caller = script.caller(HOLDER, "caller", false);

@@ -52,7 +52,7 @@ public final class Leftovers {
 
     public static void demandNone(Rig rig) {
         recount(rig);
-        Census empty = new Rig(0, 1, Set.of(), rig.settings, _ -> _ -> null)
+        Census empty = new Rig(0, 1, Set.of(), rig.settings, rig.version, _ -> _ -> null)
                 .machines
                 .getFirst()
                 .kernel()

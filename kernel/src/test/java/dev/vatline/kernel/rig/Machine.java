@@ -94,7 +94,7 @@ public final class Machine {
         return commits;
     }
 
-    /** From now on it does one piece of work in each millisecond, and commits after each. */
+    /** From now on it does one piece of work in each millisecond, and commits after each that has more behind it. */
     public void crawl() {
         isCrawling = true;
     }

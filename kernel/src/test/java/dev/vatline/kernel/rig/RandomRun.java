@@ -1,6 +1,7 @@
 package dev.vatline.kernel.rig;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
@@ -63,7 +64,12 @@ public final class RandomRun {
             settings = settings.withBlobBytes(1);
         }
         rig = new Rig(
-                plan.seed(), plan.kernels(), plan.weather(), settings, machine -> delivery -> run(machine, delivery));
+                plan.seed(),
+                plan.kernels(),
+                plan.weather(),
+                settings,
+                Versions.OF_RELEASE.oldest(),
+                machine -> delivery -> run(machine, delivery));
         rig.whenCut = vat -> journal.add("operator", 0, List.of(new Event.Cut(vat)));
         if (plan.isTimed()) {
             rig.network.bursts = bursts;

@@ -22,7 +22,7 @@ public final class Rig {
     public final List<Machine> machines = new ArrayList<>();
     public final Network network;
 
-    int version = Versions.OF_RELEASE.oldest();
+    int version;
     final SplittableRandom dice;
     final Settings settings;
 
@@ -33,7 +33,8 @@ public final class Rig {
     private boolean calm;
     private long faults;
 
-    public Rig(long seed, int kernels, Set<Weather> weather, Settings settings, Cast cast) {
+    public Rig(long seed, int kernels, Set<Weather> weather, Settings settings, int version, Cast cast) {
+        this.version = version;
         this.weather = weather;
         this.settings = settings;
         dice = new SplittableRandom(seed);

@@ -3,6 +3,7 @@ package dev.vatline.kernel.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Delivery;
@@ -38,7 +39,11 @@ public final class Script {
     }
 
     public Script(Settings settings, int kernels) {
-        rig = new Rig(1, kernels, Set.of(), settings, _ -> this::run);
+        this(settings, kernels, Versions.OF_RELEASE.newest());
+    }
+
+    public Script(Settings settings, int kernels, int clusterVersion) {
+        rig = new Rig(1, kernels, Set.of(), settings, clusterVersion, _ -> this::run);
         client = caller(0, "main", false);
     }
 
