@@ -54,22 +54,7 @@ class RemovedComponentsTest {
     record Charged(String id, long fee) {}
 
     private int clusterVersion = Versions.V5;
-    private final Topology topology = new Topology() {
-        @Override
-        public int shards() {
-            return 1;
-        }
-
-        @Override
-        public List<String> regions() {
-            return List.of("east");
-        }
-
-        @Override
-        public int clusterVersion() {
-            return clusterVersion;
-        }
-    };
+    private final Topology topology = new LoneKernel(() -> clusterVersion);
     private final Bench kernel =
             new Bench("app", new VatRuntime(topology, Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
     private final List<byte[]> versions = new ArrayList<>();

@@ -288,22 +288,7 @@ class UntypedRecordsTest {
     }
 
     private Value blueprintAt(int version) {
-        Topology cluster = new Topology() {
-            @Override
-            public int shards() {
-                return 1;
-            }
-
-            @Override
-            public List<String> regions() {
-                return List.of("east");
-            }
-
-            @Override
-            public int clusterVersion() {
-                return version;
-            }
-        };
+        Topology cluster = new LoneKernel(() -> version);
         switchAt(50, MAKER);
         Bench kernel =
                 new Bench("app", new VatRuntime(cluster, Bench.class.getClassLoader()).programs(Settings.DEFAULT)::run);
