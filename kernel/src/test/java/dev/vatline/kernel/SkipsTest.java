@@ -64,7 +64,7 @@ class SkipsTest {
 
         script.rig.network.capture(SENDER, HOME);
         script.rig.network.capture(WITNESS, SENDER);
-        script.rig.network.freeze(COURIER, SENDER, 20_000 * starts);
+        script.rig.network.freeze(COURIER, SENDER, 20_000L * starts);
         caller.send(
                 new Act.Send(diary, value("lost"), Names.NONE),
                 new Act.Send(witness, value("pass", courier, aide, diary), Names.NONE));
@@ -81,7 +81,7 @@ class SkipsTest {
         script.rig.clock.runFor(1_000);
         script.seen.clear();
         IntStream.range(0, 20).forEach(_ -> script.client.ask(aide, "use 1", other));
-        script.rig.clock.runFor(30_000 * starts);
+        script.rig.clock.runFor(30_000L * starts);
 
         assertThat(script.seen).hasSize(20).containsOnly("m 1");
         assertThat(script.kernel(home).peersAwaitedInVain()).containsExactly(SENDER);
