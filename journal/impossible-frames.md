@@ -23,4 +23,4 @@ No other source was found. Frames of 0.5.0 and old saved data follow the same co
 
 Each package of the kernel states its invariants in its `package-info.java`.
 
-**Tests.** `StaleReferencesTest` plays the history above. The tests that the stop had changed are as they were in 0.5.0.
+**Tests.** `StaleReferencesTest` plays the history above, and `OverriddenHolderTest` does so with an `override`, `status` and `abandon`. The tests that the stop had changed are as they were in 0.5.0.
