@@ -22,7 +22,8 @@ A map is read as an earlier form only if the program's history has a record with
 **Wrong guess.** The new name was to be required with no vouch. But a constructor that starts to round needs a migration with the same names, and so does a record that takes another's place. Those only cost a refusal for maps of unknown origin.
 
 **What is left.** Two earlier forms that share a name, both from before this rule, still look alike in a promise's value. Only a mark on every migrated record would end that, so the raise names them, and
-its vouch is the operator's word that no caller is misled. Each stored version is checked, and a dropped or trusted one is judged by its names alone. The dates and class names stay for such forms, and for version 5.
+its vouch is the operator's word that no caller is misled. Each stored version is checked, and a dropped or trusted one is judged by its names alone. A vouch is no fix, so that case is a known issue. The dates and class names stay for such forms, and for version 5.
+An untried way to end it is a flag in the map, which that vouch would set. Only such a cluster's gateways would then show `"@form"` on every migrated record.
 
 ## Changed tests
 
@@ -35,5 +36,5 @@ its vouch is the operator's word that no caller is misled. Each stored version i
 
 An independent reading, by a model. The changed tests are as strict: their values are compared as before, and each new vouch is for a name that the case keeps on purpose.
 
-- `twoEarlierForms*` was an expected failure, and now asserts what the manual promises: neither form is shown under the present name, and a vat migrates both. Its row ended by the vouch, and not by a mark. `RaiseConditionsTest` checks that the raise waits for it.
+- `twoEarlierForms*` was an expected failure, and now asserts what the manual promises: neither form is shown under the present name, and a vat migrates both. Its expected failure was put back beside it, with its row. `RaiseConditionsTest` checks that the raise waits for it.
 - A record that came as a result still gets `WrongType` after a vouched migration that keeps every name. Agreed that this is no bug: nothing says its form, the failure is loud, and the manual has the rule.

@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that travels or rests without its type is still migrated. */
 class UntypedRecordsTest {
@@ -370,16 +371,29 @@ class UntypedRecordsTest {
     /** The raise to version 6 waits until the operator says that no web caller reads that name. */
     @Test
     void twoEarlierFormsThatShareANameAreNeverShownUnderThePresentOne() throws ClassNotFoundException {
-        switchAt(100, CENTS);
-        Class<?> inCents = program.durableClass("app.A").getClassLoader().loadClass("app.Money");
-        long second = bench.fresh(Names.Kind.PROMISE);
-        bench.settle(second, Outcomes.of(RecordType.of(inCents).make(new Object[] {5L}), bench.scope()));
-        switchAt(200, RENAMED_AFTER_CENTS);
+        long second = promiseInTheSecondOfThreeForms();
 
         assertThat(List.of(insideAResult(bench.reference(second)), insideAResult(oldQuote())))
                 .containsOnly(Map.of("amount", 5L));
         assertThat(bench.ask(object, "pass", bench.reference(second))).isEqualTo(Map.of("cents", 5L));
         assertThat(bench.ask(object, "pass", oldQuote())).isEqualTo(Map.of("cents", 500L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the gateway cannot know that a form is outdated", withExceptions = AssertionError.class)
+    void twoEarlierFormsThatShareANameCanBeToldApartInAPromise() throws ClassNotFoundException {
+        long second = promiseInTheSecondOfThreeForms();
+
+        assertThat(insideAResult(bench.reference(second))).isNotEqualTo(insideAResult(oldQuote()));
+    }
+
+    private long promiseInTheSecondOfThreeForms() throws ClassNotFoundException {
+        switchAt(100, CENTS);
+        Class<?> inCents = program.durableClass("app.A").getClassLoader().loadClass("app.Money");
+        long second = bench.fresh(Names.Kind.PROMISE);
+        bench.settle(second, Outcomes.of(RecordType.of(inCents).make(new Object[] {5L}), bench.scope()));
+        switchAt(200, RENAMED_AFTER_CENTS);
+        return second;
     }
 
     private Object insideAResult(Object promise) {
