@@ -63,6 +63,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Migrations](migrations.md) | Reading one format, and refusing what cannot be migrated |
 | [Rolling upgrades](rolling-upgrades.md) | One version for every format, and how to add the next |
 | [Ending version 4](ending-version-four.md) | Deleting an old version's branches, while its data still opens |
+| [The forms of version 6](forms-of-version-six.md) | Each changed row and packet, and why 0.5.0 can run beside it |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
 | [Founding](founding.md) | Why only `vatline init` founds a cluster, why it needs a node's key, and what a cluster's id is |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |

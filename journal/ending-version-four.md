@@ -52,7 +52,7 @@ A node that is started on such a folder all the same stays apart from the others
 | `BrokenForOneHolderTest`, `ParkedOnABrokenPromiseTest` | They apply the repair that version 4 made, and no longer get it from a survey. | Stored data can have such a promise. Their checks are the same. Losing a giver's watch was tried as another way there, but did not break the promise. |
 | `SavedKeysTest`, two tests | A set in the same order gets its result, and one in another order gets `UNKNOWN`. | Version 4 could not compare orders. |
 | `SavedSpreadTest` | This build's run deploys its program, and each run retries its parked turns. | Adopting the class path's vats had done that retry. |
-| `CutTest`, `RestoredClientsTest`, `AdminClientTest`, `LostMapVersionsTest`, `SavedServicesTest`, `RollingUpgradeIT` | Each version is one higher. | They test a raise, or both sides of one. Only the saved folders now have calls that wait without an id. |
+| `CutTest`, `RestoredClientsTest`, `AdminClientTest`, `LostMapVersionsTest`, `SavedServicesTest`, `RollingUpgradeIT` | Each version is one higher. | They test a raise, or both sides of one. Calls that wait without an id are now tested from a saved backup. |
 | `WholeMoveTest` | It expects a leader with no command. | [That bug](bugs/one-new-folder-held-up-a-whole-move.md) is fixed. |
 | `ErrorsTest.noHelpShowsAnEmptyDefault` | "Default:" may end a wrapped line of a description. | A new test demands every word of every description. |
 
@@ -66,4 +66,19 @@ These tested only what version 4 or a peer of 0.4.0 did, and are deleted. Where 
 ## Second reading
 
 An independent reading, by a model, covered the deletions in the kernel and most of those in the node. Each keeps its branch for version 5. Deleting `Repair.Point` moves no tag, since such records are sent by name.
-The changed tests above were judged by their descriptions, and were not run in their old form. The list of whole moves is safe across a change of the map's leader, because a target that the leader has not heard counts against the move.
+The list of whole moves is safe across a change of the map's leader, because a target that the leader has not heard counts against the move.
+
+A later reading, also by a model, compared each changed test with its old text. It did not run the old forms.
+
+| Tests | Verdict |
+|---|---|
+| `ManySendersTest`, `UnsettledMovesTest`, `ResolutionFirstTest`, `AbandonedRelaysTest` | As strict. The limits and the final checks are the same, and the renewal now demands one more call. |
+| `Machine.crawl` | As strict for the budgets of steps. The last piece of a backlog is now committed when the kernel asks, as on a node. |
+| `BrokenForOneHolderTest`, `ParkedOnABrokenPromiseTest` | As strict about what follows a broken promise. That a survey breaks it went with version 4. |
+| `SavedKeysTest` | **One case was lost:** a retry in the same order with promises that are not yet known. It is back. `UNKNOWN` for another order of a `LinkedHashSet` is what 0.5.0's manual says. |
+| `RestoredClientsTest` | **Weaker:** at version 5 every call has an id, so nothing tested `LateIds`. `SavedServicesTest.callsThatVersionFourSavedWithNoId*` now does, and fails without it. |
+| `ForgottenPastTest.aVolumeThatWasOnceNotMounted*` and `theFolderBeneath*` | Their checks are the same, but they no longer reach the former folders of `FolderIds`, which only version 4 wrote. **That reader has no test.** |
+| `CutTest`, `AdminClientTest`, `LostMapVersionsTest`, `SavedServicesTest`, `WrongFolderTest`, `CycleCollectionTest`, `MovedQueuesTest` | As strict. Each keeps the checks of its run at version 5, or tests the next raise. |
+| The deleted tests of that commit | Each went with version 4 or with peers of 0.4.0. |
+
+`SavedSpreadTest`, `WholeMoveTest`, `ErrorsTest` and `RollingUpgradeIT` changed in other commits, and were judged by their descriptions. The scripted tests [now run at the newest version](forms-of-version-six.md#what-broke).

@@ -1,0 +1,82 @@
+# The forms of version 6
+
+**The problem.** 0.6.0 installs beside 0.5.0, with a way back until the raise, and 0.5.0's clients go on working. Many changes to rows and packets were made side by side, and the random runs have only one build, so they meet no mixed cluster.
+
+**The method.** This is an independent reading, by a model. It listed every written and declared form of 69739fe7 and of this release with the classes of `FormatsTest`, and read the code behind each difference.
+Those marks miss a new meaning for the same bytes, so it also read the changes to the code around them. They had missed the forms of services too, which they now cover.
+
+## What waits for version 6
+
+| Form | What holds it back |
+|---|---|
+| A label in a c-list's entry, `Space.LABELS`, and the call `service.flush` | The kernel's version, or a client's connection's |
+| `Space.OWNED_FAILURES`, the frame `Failed`, an owner in `Unseen`, `Observe` or a watcher's ticket, and `Answer.repeated` | `Failures.ownerFor` gives no owner at 5. |
+| `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
+| A kernel's header with more than 82 spaces | `Store`, by its version |
+| A kept answer with references | `KeptAnswers.keep` |
+| A call's id whose name is of the kind `OBJECT` | `CallId.kindAt`. Clients of 0.5.0 read any kind of name there. |
+| A row that lists what it shares, and a vat's time with added seconds | `TurnScope` |
+| A service's table `traces` | `CallQueue` leaves it empty at 5. |
+| The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
+| The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |
+| A client's message 6, for `resultOf`, and `"@form"` in JSON | The connection's version |
+
+## What is sent or stored at version 5
+
+| Form | Why 0.5.0 can take it |
+|---|---|
+| New last components of `NodeReport`, `ReplicaReport`, `VersionReport`, `Reports`, `Counted`, `Continuing`, `OverrideGate`, `Accept`, `Raise` and the request `Found` | Each is an `Optional`, which `Records` skips. Where skipping would do harm, the sender refuses first: `nodes accept`, `override` and the raise. |
+| `Job.lane` and `Job.traceparent` | A worker skips components that it does not know. The saved row is now a `Message`, with the three components that `Job` had. |
+| A call's number in a service, which now follows the clock, and a rest that begins in the future | They are numbers as before. |
+| The pause in an `HttpStatus` failure's details | 0.5.0 does not read them. |
+| A decision's audit entry, as a copy in another kernel | It goes by `KeepMapEntries`, which 0.5.0 has. Both releases' commands list it once. |
+| An audit share over its size | 0.5.0 trims it at the next entry. |
+| `globalId()`, and longer skips of serial numbers | Other values of the same forms |
+| A schema with no `WORK` parts | Only 0.4.0 compared those. |
+| A jar that was packed again | It is an ordinary jar. |
+| A client's time with added seconds | It is text with a longer head. See the exceptions below. |
+| `MayFound` and the amendment `Found` | A node sends them only while its map has no token, and `init` refuses a configuration of 0.5.0. |
+
+`Welcome` has the bytes that it had at 5. `Repair.Point` is gone, and 0.5.0 sends it only at version 4. The charter's format is the same, and no file is new in a data folder.
+
+## While kernels are raised one by one
+
+A kernel that is still at 5 can be sent a frame, a skip or a moving vat of version 6, and saves it. Every node then runs this release, which reads both forms at either version. An owned failure becomes an ordinary one, and labels make the header longer.
+Only a node that goes back in that moment could give those rows to 0.5.0, and it exits when it gets the new map.
+
+## What broke
+
+**The first token of a cluster that had never changed its map.** The first three releases stored the map only once it had changed, so each node made map 1, with the token, from its configuration. This release's map 1 has no token, and after a full stop such a cluster refused its administrator and its clients.
+The tests of saved folders hid that, since they made map 1 in the old way. They now make it as a node does.
+
+| Option | Verdict |
+|---|---|
+| Keep the token in map 1 if the configuration has its digest | Rejected. Empty machines would again take a token that may have been revoked. |
+| Have the operator run `init` | Rejected. The old token's clients would stop, and `init` refuses that configuration. |
+| **The map's leader makes a map 2 with the token** | Chosen. Empty folders elect no leader, and a map that has had a token always has one, so no revocation is undone. |
+
+**The kernel's scripted tests ran at version 5,** unless they asked otherwise. That is the mistake that [ending version 4](ending-version-four.md#changed-tests) had just found. They now run at the newest version, and all passed there.
+The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gaps` stopped taking a missing stretch for a skip. Seeds 0 to 5,999 then passed at 6.
+
+## Exceptions that remain
+
+- **A client of 0.5.0 can get `KeyReused`, as `NOT_RUN`, for a request that ran,** if it passes `once` [a vat's time](standard-forms.md#times) and retries across the raise. It hashes the value's bytes, so only leaving vats' times as they were would end this.
+- A node of 0.5.0 refuses a newer client's choice among overloaded constructors that take a whole-minute time.
+- A path with `~` or `$NAME` in a configuration is refused, where 0.5.0 took it literally. The changelog has the step.
+- While a node of 0.5.0 leads a program's registry, it makes any rollback by its own rules, also one with `--park`. It answers `token replace` with "unknown kind of Amendment", and changes nothing.
+- After the raise, 0.5.0's `export` and `abandon` refuse, and say why. Its other commands that were tried, `backup` among them, go on working.
+
+## On real processes
+
+| Run | Result |
+|---|---|
+| Four rolling upgrades under load and faults, with 0.5.0's clients: part of the way, back, all the way, and a raise that meets a kill. Two used `spread`, and two random programs. | An outside checker passed all 125,000 requests. |
+| Six nodes in two regions: all old, mixed, all new, all old again, and raised. At each stage both releases' commands made and revoked tokens, moved and ended vats, upgraded, dismissed failures, took backups and read the audit log. | No command failed but those above, and both listed the same audit log. |
+| Throughout that, a client and a worker of each release used a worker's service, a posted one, `once` and times. | None of 4,206 rounds failed. Each of 12,600 calls to a service kept one key. |
+| In a mixed cluster, each release's commands added a node, drained one, and abandoned a region. | All ended. |
+| 0.5.0 restored this release's backup of version 5. This release restored one of version 6 that 0.5.0's command had taken. | Every vat had its rows. |
+| A full stop from the second release, with map 1 | Its token was refused before the fix, and works after it. |
+
+That last run also showed that `status` calls the keepers' folders new after a full stop from the first two releases, whose keepers recorded no kernels. That looks like a loss of their rows, so the changelog says to accept those folders.
+
+Not tried: `override` in a mixed cluster, JavaScript, and a node that goes back during the raise. The last is argued above from reading.
