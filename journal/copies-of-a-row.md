@@ -92,7 +92,8 @@ This is an independent reading, by a model. The random model has one list in its
 | An `update` inside another of the same row lost the inner change. Release 0.5.0 refused it. | The outer argument is not excused once the row has been put. |
 | From version 6, `field = deals.get(key)` carried a row's sharing into fields, where a later change silently reached both places. | That turn fails. Writing copies there instead would silently lose the other program's change. |
 | `Collections.emptySortedMap()` and `emptySortedSet()` were refused as ranges. | They are saved. |
-| 4,000 updates and then 20,000 puts of one row held a kernel for 13 s, outside the turn's limit. | Judging is charged to the turn, and lists with no twin are not judged. It has no test, since only a clock shows it. |
+| 4,000 updates and then 20,000 puts of one row held a kernel for 13 s, outside the turn's limit. | Judging is charged to the turn, and lists with no twin are not judged. `RowCopiesTest` counts the looks at copies that are not charged. |
+| A later reading, by another model, found that the fix for nested updates searched all of a row's copies, uncharged. 5,000 nested updates took 24.5 s, and 0.9 s in 0.5.0. | Only the outer function's own copy is looked at, which takes 0.7 s. It has no test, since the search called nothing that a test can count. |
 
 The first two fixes cut the turns that 0.5.0 refused, and that now run and lack a change, from 11,117 to 1,066. They refuse no turn that 0.5.0 ran whole. The shortest of those that are left are X, a put of an outdated copy, and a change after the row was given new collections.
 That last excuse is wider than in 0.5.0: a record that copies gives the row new collections at each put, so a later change to an earlier copy does not fail. The manual says so.

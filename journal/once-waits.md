@@ -100,3 +100,5 @@ This is an independent reading, by a model.
 | `PromisedValuesTest` | Its expected failure went with early sending, and remains a bug of 0.5.0's client. |
 
 The four rows that left the known issues were fixed for this release's client, and none went to the failure model. The hang ends in an error after five minutes, since a promise that needs the skipped call looks like a slow one.
+
+Another model later read the fix of that loss, and those for enums in modules and for host names. It found no fault, and ran nothing new.

@@ -62,6 +62,9 @@ final class Twins {
     /** By what holds the items, so that a view stands for its collection. */
     private final IdentityHashMap<Object, Twin> twins = new IdentityHashMap<>();
 
+    /** What was in each value that the row has given, so that a question about one copy looks at no other. */
+    private final IdentityHashMap<Object, Contents> copiesRead = new IdentityHashMap<>();
+
     /** The group of each of the row's containers, in the order of {@link Contents#containers}. */
     private List<Group> places;
 
@@ -81,6 +84,7 @@ final class Twins {
     void read(List<Contents> copies) {
         replaced.clear();
         for (Contents copy : copies) {
+            copiesRead.put(copy.value(), copy);
             for (int place = 0; place < copy.containers().size(); place++) {
                 if (place == places.size()) {
                     places.add(new Group());
@@ -98,10 +102,7 @@ final class Twins {
      * perhaps the debits of one and the credits of the other, and puts both.
      */
     boolean wouldUndoAChange(Contents put) {
-        List<Twin> known = put.containers().stream()
-                .map(container -> twins.get(keyOf(container)))
-                .filter(Objects::nonNull)
-                .toList();
+        List<Twin> known = twinsIn(put);
         Set<Contents> outdated = known.stream()
                 .filter(twin -> twin.upTo < twin.group.changedAt && wasReturned.test(twin.container))
                 .map(twin -> twin.copy)
@@ -111,7 +112,7 @@ final class Twins {
 
     /** Whether a copy has a change that no put has seen, and was never put itself. */
     boolean isChanged(Object copy) {
-        return twins.values().stream()
+        return twinsIn(copiesRead.getOrDefault(copy, Contents.NONE)).stream()
                 .anyMatch(twin -> twin.copy.value() == copy && twin.putAt == 0 && twin.container.hasChanged());
     }
 
@@ -146,6 +147,13 @@ final class Twins {
         return leftOut.stream()
                 .filter(twin -> twin.isLeftOut)
                 .map(twin -> twin.container)
+                .toList();
+    }
+
+    private List<Twin> twinsIn(Contents value) {
+        return value.containers().stream()
+                .map(container -> twins.get(keyOf(container)))
+                .filter(Objects::nonNull)
                 .toList();
     }
 
