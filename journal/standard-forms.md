@@ -12,11 +12,21 @@ Java's `toString` leaves the seconds out on a whole minute, which is not RFC 333
 | Write seconds, and nothing else | Rejected. A keyed request that is retried by a newer client would get another fingerprint. |
 | Drop `:00` from every text that is hashed | Rejected. Strings that had seconds would get other fingerprints. |
 | A CBOR tag on times | Rejected. Clients of 0.5.0 refuse a tag that they do not know. |
-| **Write seconds, and give that text a two-byte length** | Chosen. No release writes a short text so, and all read it. `Times` drops the seconds of a marked text wherever values are compared. |
+| Write seconds, and give that text a two-byte length | Built, and undone. It gave a wrong answer, which is described below. |
+| Keep the text, and give it a two-byte length | Rejected. A client of 0.5.0 hashes a vat's result byte by byte, so the length counts too. |
+| Take the seconds out again for clients of 0.5.0 | Rejected. The session would have to read values, and the kernel reads none. |
+| Pad the value so that its hash stays the same | Rejected. The hash can be steered, but every later release would have to keep that trick. |
+| **Keep the bytes, and say after the value's end which texts are times** | Chosen. A client of 0.5.0 cuts that part off before it hashes, because [dates](untyped-records.md) are there. |
 
-Vats write seconds from cluster version 6, so that both releases' nodes give one answer. A client writes them at once, since it encodes a call before it knows the version. What is already saved as plain data keeps its text, so a post that is attempted again has the same body.
+**The first design was wrong.** It wrote the seconds, and dropped them again wherever this release compares values. We had not thought of the comparisons that 0.5.0 makes. Its client could pass `once` a vat's promise of a whole-minute time, and ask the vat again for a retry after the raise. It then got `KeyReused` as `NOT_RUN`, for a request that had run. A node of 0.5.0 also refused a newer client's time for overloaded constructors, and Java code that read a time as a string saw another string.
 
-One case does not match. A client of 0.5.0 hashes a vat's result as it is written. If it passes such a promise to `once`, and its retry asks the vat again after the raise, the two requests differ, unless it also made the first one after the raise. The failure is `KeyReused`, and for a bare time it says `NOT_RUN`. Only a session that took the seconds out again for those clients could end that, and the kernel does not read values.
+**Now** only a reader that makes JSON adds seconds: the gateway, the poster, `vatline call`, and the views for operators. No comparison knows of times. A note says "from this offset on, texts that look like whole-minute times are times", or that they are not, so a value with a thousand times grows by 9 bytes. Each note is written as a date for an offset past the largest value. A note among the writers' names would have changed how 0.5.0 reads records, since it asks whether there are any.
+
+Vats and clients write notes from cluster version 6. Before that, a node of 0.5.0 and a newer one would post one call with two bodies. A vat that reads a time as an `Object` gets the text without seconds, and returns a plain string. Giving it the seconds would change its result's bytes at the raise, which is the wrong answer again.
+
+**One refusal is left.** A client of 0.5.0 sends a keyed request early if it has waited a minute for a promise, or has answered a call. If the client then dies, the session finishes the fingerprint from all of the result's bytes, notes included. So a retry that asks the vat again after the raise cannot be compared with a first request from before it. The retry gets `KeyReused` as `UNKNOWN`, and `resultOf` has the result. Any mark in a result would do that.
+
+This was run on three real nodes, through a mixed cluster, the raise, a crash and a restore, with Java clients of both releases. Six kinds of request with times matched in both directions at each stage, among them a vat's promise of a time and of a record. The run also showed the refusal above.
 
 ## Ids
 
@@ -46,13 +56,15 @@ The same readers agreed that a keyed POST with its keys in another order is the 
 
 The samples gained a map whose only key is `$decimal`. `typescript.test.js` unwraps that one map before it checks types, since the declarations leave the wrapper out.
 
+`TimesTest` and `StandardFormsTest` changed with the second design of times. They now ask for the seconds through a reader for JSON, and also assert that a program gets 0.5.0's text, and that the value starts with 0.5.0's bytes.
+
 ## Second reading
 
 This is an independent reading, by a model. Three real nodes went from 0.5.0 through a mixed cluster, the raise, a crash and a restore of a backup from before the raise, with Java clients of both releases.
 
 - Posts that waited throughout kept their keys and their times' text. One that was sent after the raise had a valid UUID and seconds.
-- Keys matched in both directions, with five kinds of time in records, sets, maps' keys and a blueprint. The exception is the case under "Times", which the run showed.
-- A node of 0.5.0 refuses a newer client's choice among overloaded constructors that take a whole-minute time. The changelog says so.
+- Keys matched in both directions, with five kinds of time in records, sets, maps' keys and a blueprint. The exception was the wrong answer under "Times", which this run of the first design showed.
+- A node of 0.5.0 refused a newer client's choice among overloaded constructors that take a whole-minute time. The second design ended that, and has had no independent reading.
 
 **Changed tests.** Both assert the rule exactly, where the old ones could only fail.
 

@@ -352,6 +352,11 @@ public final class Client implements Directory, AutoCloseable {
         return directory.frontDesk();
     }
 
+    /** For tools that print results as JSON. From now on, a time that is read as plain data always has its seconds. */
+    public void readForJson() {
+        session.scope.readsForJson = true;
+    }
+
     /** The kernel that has this client's session. */
     public int kernel() {
         waits.stall(session.ready);

@@ -65,6 +65,7 @@ public final class Relay {
         this.loop = loop;
         session = new Incarnation(options, environment);
         session.scope.isOfRelay = true;
+        session.scope.readsForJson = true;
         session.binder.notesPipelines = true;
         // The rest is for the acts around the values, and for earlier requests in the same packet.
         session.binder.mostValueBytes = mostPacketBytes / 4L * 3;

@@ -80,12 +80,6 @@ final class CborWriter {
         bytes(Cbor.TEXT, bytes);
     }
 
-    /** A short ASCII text whose length takes two bytes, as no other's does. Every release reads it as any text. */
-    void markedText(String text) {
-        wide(Cbor.MARKED_TEXT, /* bits= */ text.length(), /* length= */ Short.BYTES);
-        raw(text.getBytes(StandardCharsets.US_ASCII), 0, text.length());
-    }
-
     void bytes(int major, byte[] bytes) {
         head(major, bytes.length);
         raw(bytes, 0, bytes.length);

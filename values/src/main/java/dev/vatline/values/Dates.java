@@ -6,7 +6,7 @@ import java.util.TreeMap;
 
 /**
  * When the maps of one value were spelt out in JSON. A date holds from its offset to the next one's, so most values have one.
- * They are written after the value, where a reader that knows nothing of them never looks. Its {@link Writers} are in the same list.
+ * They are written after the value, where a reader that knows nothing of them never looks. Its {@link Writers} and {@link Times} are in the same list.
  */
 final class Dates {
     static final long NONE = 0;
@@ -27,23 +27,31 @@ final class Dates {
     private final NavigableMap<Integer, Span> fromOffset = new TreeMap<>();
 
     final Writers writers = new Writers();
+    final Times times = new Times();
 
     static Dates of(CborReader value) {
         Dates dates = new Dates();
         CborReader in = value.atDates();
         while (in != null && in.next() != ItemKind.END) {
-            if (in.token() != ItemKind.WHOLE || dates.fromOffset.size() + dates.writers.count() > Cbor.MAX_ITEMS) {
+            if (in.token() != ItemKind.WHOLE || dates.count() > Cbor.MAX_ITEMS) {
                 throw malformed();
             }
             int offset = (int) in.longValue();
             long fromMillis = nextNumber(in);
             if (fromMillis < 0) {
                 dates.writers.put(offset, (int) ~fromMillis, (int) nextNumber(in));
+            } else if (offset >= Times.FIRST_OFFSET) {
+                dates.times.put(offset - Times.FIRST_OFFSET, fromMillis == 1);
+                var _ = nextNumber(in);
             } else {
                 dates.fromOffset.put(offset, new Span(fromMillis, fromMillis + nextNumber(in)));
             }
         }
         return dates;
+    }
+
+    private int count() {
+        return fromOffset.size() + writers.count() + times.count();
     }
 
     private static long nextNumber(CborReader in) {
@@ -69,25 +77,37 @@ final class Dates {
         }
     }
 
-    /** Notes for a copy of the map that has just started what is known of the original. */
-    void noteAsIn(Dates original, CborReader map, int offset) {
-        note(offset, original.at(map.start()));
+    /** Whether the current item is of a kind that notes are about. */
+    static boolean mayDescribe(CborReader item) {
+        return item.isMap() || item.token() == ItemKind.TEXT;
+    }
+
+    /** Notes for a copy of the map that has just started, or of the current text, what is known of the original. */
+    void noteAsIn(Dates original, CborReader item, int offset) {
+        if (!item.isMap()) {
+            if (times.count() + original.times.count() > 0) {
+                times.note(offset, item.text(), original.times.at(item.start()));
+            }
+            return;
+        }
+        note(offset, original.at(item.start()));
         if (!writers.isEmpty() || !original.writers.isEmpty()) {
-            int group = Writers.group(map.fieldNames());
-            writers.note(offset, group, original.writers.at(map.start(), group));
+            int group = Writers.group(item.fieldNames());
+            writers.note(offset, group, original.writers.at(item.start(), group));
         }
     }
 
     void appendTo(CborWriter out) {
-        if (!fromOffset.isEmpty() || !writers.isEmpty()) {
+        if (count() > 0) {
             write(out);
             out.single(Cbor.DATES_MARK);
         }
     }
 
     void write(CborWriter out) {
-        out.head(Cbor.LIST, 3L * (fromOffset.size() + writers.count()));
+        out.head(Cbor.LIST, 3L * count());
         writers.write(out);
+        times.write(out);
         fromOffset.forEach((offset, date) -> {
             out.number(offset.longValue());
             out.number(date.fromMillis());

@@ -65,6 +65,11 @@ public final class NamesOnly implements Scope {
     }
 
     @Override
+    public boolean readsForJson() {
+        return true;
+    }
+
+    @Override
     public String origin() {
         return "gateway";
     }

@@ -209,7 +209,7 @@ public enum Scalar implements Shape {
             case NULL, SETTLED_NULL -> Promise.done();
             case BOOLEAN -> BOOLEAN.read(in);
             case WHOLE, FRACTION -> Numbers.number(in);
-            case TEXT -> in.text();
+            case TEXT -> in.plainText();
             case LIST -> new ItemsShape(List.class, ANY).read(in);
             case FIELDS -> new MapShape(Map.class, STRING, ANY).read(in);
             default -> bytes(in);

@@ -92,9 +92,14 @@ public interface Scope {
         return false;
     }
 
-    /** Whether a time on a whole minute is written with its seconds. See {@link Times}. */
-    default boolean writesSeconds() {
+    /** Whether a value says which of its texts are {@link Times}. Until every node reads that, a post's attempts would differ. */
+    default boolean notesTimes() {
         return true;
+    }
+
+    /** Whether the plain data that the holder reads becomes JSON, in which {@link Times} have their seconds. */
+    default boolean readsForJson() {
+        return false;
     }
 
     /** Whether JSON may {@linkplain PlainRecord#toShow show a record's form}. Release 0.5.0 would refuse it if it came back. */

@@ -1,59 +1,64 @@
 package dev.vatline.values;
 
-import java.time.LocalDateTime;
-import java.time.LocalTime;
-import java.time.OffsetDateTime;
-import java.time.OffsetTime;
-import java.time.ZonedDateTime;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Writes a time with its seconds, as RFC 3339 asks. Releases up to 0.5.0 left them out on a whole minute, and the fingerprints of
- * saved keys are of that text. So a text that has gained seconds is {@linkplain CborWriter#markedText marked}, and is compared
- * without them.
+ * Which texts of one value are times on a whole minute, and not strings that look so. Java leaves their seconds out, and JSON must
+ * have them, as RFC 3339 asks. The texts themselves stay as they are, since the fingerprints of saved keys are of their bytes.
+ * A note holds from its offset to the next one's, so most values have one or none.
  */
 final class Times {
-    private static final Pattern WHOLE_MINUTE = Pattern.compile("[^:]*:\\d\\d(?!:)");
-    private static final Pattern ADDED_SECONDS = Pattern.compile("(:\\d\\d):00");
+    /** A note is written as a {@linkplain Dates date} for an offset that no value reaches, so release 0.5.0 never applies it. */
+    static final int FIRST_OFFSET = 1 << 30;
 
-    private Times() {}
+    private static final Pattern WHOLE_MINUTE =
+            Pattern.compile("(?:[-+]?\\d{4,9}-\\d\\d-\\d\\dT)?\\d\\d:\\d\\d(?=[-+Z]|\\z)");
 
-    /** Whether its own {@code toString} may leave the seconds out. */
-    static boolean mayLackSeconds(Object value) {
-        return value instanceof LocalTime
-                || value instanceof LocalDateTime
-                || value instanceof OffsetTime
-                || value instanceof OffsetDateTime
-                || value instanceof ZonedDateTime;
+    private final NavigableMap<Integer, Boolean> areTimesFrom = new TreeMap<>();
+
+    static boolean lacksSeconds(String text) {
+        return WHOLE_MINUTE.matcher(text).lookingAt();
     }
 
-    static void writeWithSeconds(Object time, CborWriter out) {
-        String text = time.toString();
+    int count() {
+        return areTimesFrom.size();
+    }
+
+    /** Whether a text at this offset is a time, if it {@link #lacksSeconds}. */
+    boolean at(int offset) {
+        Map.Entry<Integer, Boolean> note = areTimesFrom.floorEntry(offset);
+        return note != null && note.getValue();
+    }
+
+    /** Offsets must rise. */
+    void note(int offset, String text, boolean isTime) {
+        if (at(offset) != isTime && lacksSeconds(text)) {
+            put(offset, isTime);
+        }
+    }
+
+    void put(int offset, boolean isTime) {
+        areTimesFrom.put(offset, isTime);
+    }
+
+    /** The text at this offset, as JSON has it. */
+    String shown(int offset, String text) {
+        if (!at(offset)) {
+            return text;
+        }
         Matcher minute = WHOLE_MINUTE.matcher(text);
-        if (minute.lookingAt()) {
-            out.markedText(minute.group() + ":00" + text.substring(minute.end()));
-        } else {
-            out.text(text);
-        }
+        return minute.lookingAt() ? minute.group() + ":00" + text.substring(minute.end()) : text;
     }
 
-    static String withoutSeconds(String marked) {
-        return ADDED_SECONDS.matcher(marked).replaceFirst("$1");
-    }
-
-    /** A value's item as 0.5.0 writes it, without what follows it. */
-    static byte[] withoutAddedSeconds(byte[] value) {
-        if (value.length == 0) {
-            return value;
-        }
-        CborReader in = new CborReader(value);
-        CborWriter out = new CborWriter();
-        in.next();
-        in.copy(out, index -> index, _ -> in.isMarkedText(), _ -> {
-            out.text(withoutSeconds(in.text()));
-            return true;
+    void write(CborWriter out) {
+        areTimesFrom.forEach((offset, isTime) -> {
+            out.number((long) FIRST_OFFSET + offset);
+            out.number(isTime ? 1L : 0L);
+            out.number(0L);
         });
-        return out.finish();
     }
 }

@@ -7,6 +7,7 @@ import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Fingerprint;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -119,9 +120,12 @@ public final class ValueHash {
         return hasSetOrMap || hasFields;
     }
 
-    /** A value without the {@link Dates} after it or the seconds that {@link Times} adds, which are no part of its meaning. */
+    /** A value without the {@link Dates} after it, which are no part of its meaning. */
     public static Value undated(Value value) {
-        return new Value(Times.withoutAddedSeconds(value.bytes()), value.references());
+        byte[] bytes = value.bytes();
+        return new CborReader(bytes).atDates() == null
+                ? value
+                : new Value(Arrays.copyOf(bytes, CborReader.lengthOfItem(bytes)), value.references());
     }
 
     public List<Place> places() {
@@ -156,13 +160,7 @@ public final class ValueHash {
                 mix(
                         way.tellsDecimals && in.number() instanceof BigDecimal ? 10 : 4,
                         Fingerprint.hash(in.number().toString().getBytes(UTF_8)));
-            case TEXT ->
-                mix(
-                        5,
-                        Fingerprint.hash(
-                                in.isMarkedText()
-                                        ? Times.withoutSeconds(in.text()).getBytes(UTF_8)
-                                        : in.bytes()));
+            case TEXT -> mix(5, Fingerprint.hash(in.bytes()));
             case BYTES -> mix(6, Fingerprint.hash(in.bytes()));
             case REFERENCE -> {
                 places.add(new Place((int) in.longValue(), 1, List.of()));

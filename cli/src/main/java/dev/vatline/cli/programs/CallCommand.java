@@ -44,6 +44,7 @@ public final class CallCommand extends Connected {
 
     @Override
     void run(Client client) {
+        client.readForJson();
         long dateMillis = dateOfJson(client, words);
         // One request, so that a mistake in a later argument sends nothing.
         List<Promise<?>> ends = client.together(() -> {

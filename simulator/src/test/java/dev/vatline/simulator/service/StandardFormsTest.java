@@ -23,6 +23,10 @@ class StandardFormsTest {
         Promise<UUID> key();
     }
 
+    interface Printer extends Remote {
+        Promise<String> print(Object time);
+    }
+
     interface Till extends Remote {
         Promise<UUID> id();
 
@@ -88,9 +92,23 @@ class StandardFormsTest {
 
     @ParameterizedTest
     @CsvSource({"5, 09:30", "6, 09:30:00"})
-    void aVatWritesSecondsOnceEveryNodeDoes(int version, String text) {
+    void aVatsTimeHasSecondsInJsonOnceEveryNodeAddsThem(int version, String text) {
         start(version);
 
+        assertThat(client.await(till.opensAt())).isEqualTo("09:30");
+        client.readForJson();
         assertThat(client.await(till.opensAt())).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 09:30", "6, 09:30:00"})
+    void aClientsTimeHasSecondsInJsonOnceEveryNodeAddsThem(int version, String text) {
+        start(version);
+        world.createService("bank", ServicePolicy.DEFAULT);
+        var _ = client.serve("bank", Printer.class, time -> Promise.of("at " + time));
+        client.readForJson();
+
+        assertThat(client.await(client.service("bank", Printer.class, "").print(LocalTime.of(9, 30))))
+                .isEqualTo("at " + text);
     }
 }
