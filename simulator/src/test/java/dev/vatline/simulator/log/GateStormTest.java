@@ -55,6 +55,14 @@ final class GateStormTest {
         assertThat(new Symptom().apply(61_092_868)).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "snapshots send two survivors back to the gate: see SnapshotOfAnOlderTermTest",
+            withExceptions = AssertionError.class)
+    void itRecoversFromThisStormAfterOneOverride() {
+        assertThat(new Symptom().apply(720_016_572)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({"areMembersCurrent, 1", "isImpairedUnderNewerMap, 0"})
     void aGateWithoutARuleWouldBeFound(String rule, int always) throws ReflectiveOperationException {

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.log.raft.LogEntry;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An override goes on with the replicas that answer, and with all that they have. The ledger checks that nothing is lost. */
 final class SurvivorsTest {
@@ -68,6 +73,76 @@ final class SurvivorsTest {
         group.blocked.clear();
         group.commit(1);
         group.awaitHealth();
+    }
+
+    /** The absent leader has given a learner a vote, unheard. That learner votes for the survivors, and hears no more of them. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aSurvivorThatMissesTheNewEntriesCannotHelpAnAbsentLeaderToUndoCommits(int cutOff) {
+        Machine absent = group.machine(0);
+        group.machine(2).destroy();
+        group.run(6000);
+        assertThat(absent.status().voters()).containsExactly(0, 1);
+        group.tap = (_, packet) -> {
+            if (namesVoters(packet, 3)) {
+                group.isolate(absent.id);
+            }
+        };
+        List.of(cutOff, 7 - cutOff).forEach(id -> group.machine(id).start());
+        group.run(2000);
+        group.want(List.of(1, cutOff, 7 - cutOff));
+        group.run(6000);
+        group.tap = (link, packet) -> {
+            if (link.getLast() == cutOff && link.getFirst() != absent.id && namesVoters(packet, 3)) {
+                group.isolate(cutOff);
+            }
+        };
+
+        override();
+        group.await("the survivors' election", () -> group.blocked.contains(List.of(1, cutOff)));
+        writeForAWhile();
+        group.tap = (_, _) -> {};
+        group.blocked.removeAll(List.of(List.of(absent.id, cutOff), List.of(cutOff, absent.id)));
+        writeForAWhile();
+
+        group.blocked.clear();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    /** A learner has the best log, so it leads the three voters that are left. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void fourSurvivorsCommitNothingUntilAllHaveTheNewEntries(int cutOff) {
+        group = new Group(1, 4, 5, LogTuning.TINY);
+        group.machines.forEach(Machine::start);
+        group.awaitHealth();
+        group.want(List.of(0, 1, 2, 3, 4));
+        group.tap = (_, packet) -> {
+            if (namesVoters(packet, 4)) {
+                List.of(1, 2, 3).forEach(voter -> group.blocked.add(List.of(0, voter)));
+            }
+        };
+        group.await("the learner's entry", () -> !group.blocked.isEmpty());
+        group.run(100);
+        group.machine(0).destroy();
+        group.machines.subList(1, 5).forEach(Machine::kill);
+        group.machines.subList(1, 5).forEach(Machine::start);
+        group.run(6000);
+        group.tap = (link, packet) -> {
+            if (link.equals(List.of(4, cutOff)) && Packets.decode(packet) instanceof Message.Append) {
+                group.isolate(cutOff);
+            }
+        };
+
+        override();
+        group.await("the survivors' election", () -> group.blocked.contains(List.of(4, cutOff)));
+        writeForAWhile();
+        assertThat(group.ledger.released()).isZero();
+
+        group.tap = (_, _) -> {};
+        group.blocked.clear();
+        group.commit(2);
     }
 
     /** The other two may only be cut off. */
@@ -227,6 +302,20 @@ final class SurvivorsTest {
         group.regions = List.of("east", "east", "west", "west");
         group.founders.forEach(id -> group.machine(id).start());
         group.awaitHealth();
+    }
+
+    private static boolean namesVoters(byte[] packet, int count) {
+        return Packets.decode(packet) instanceof Message.Append append
+                && append.entries().stream()
+                        .anyMatch(entry -> entry.kind() == LogEntry.Kind.MEMBERS
+                                && entry.members().voters().size() == count);
+    }
+
+    private void writeForAWhile() {
+        for (int step = 0; step < 100; step++) {
+            group.machines.forEach(Machine::write);
+            group.run(100);
+        }
     }
 
     private void override() {
