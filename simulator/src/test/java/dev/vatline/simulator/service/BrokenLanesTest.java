@@ -7,6 +7,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
@@ -18,6 +19,7 @@ import dev.vatline.node.charter.Quota;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. */
 class BrokenLanesTest {
@@ -49,6 +53,12 @@ class BrokenLanesTest {
         Promise<Void> drop();
 
         Promise<Void> pay(int first, int count, int bytes);
+
+        Promise<Void> keepAndPay(int count, int bytes);
+
+        Promise<Void> passTo(Till next);
+
+        Promise<Void> take(Bank lane);
 
         Promise<Void> mendAndPay(int number);
 
@@ -84,6 +94,25 @@ class BrokenLanesTest {
                     .mapToObj(number -> lane().pay(number, new byte[bytes]))
                     .toList()
                     .getLast();
+        }
+
+        @Override
+        public Promise<Void> keepAndPay(int count, int bytes) {
+            kept = lane();
+            return pay(0, count, bytes);
+        }
+
+        @Override
+        public Promise<Void> passTo(Till next) {
+            Promise<Void> taken = next.take(kept);
+            kept = null;
+            return taken;
+        }
+
+        @Override
+        public Promise<Void> take(Bank lane) {
+            kept = lane;
+            return Promise.done();
         }
 
         @Override
@@ -188,6 +217,106 @@ class BrokenLanesTest {
         assertThat(paid).containsExactly(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void aRefusedLaneStaysBrokenAcrossAMoveAndACrashUntilItIsLetGo(int versionOfTarget) {
+        start(plan().clusterVersion(versionOfTarget), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        world.leaderOf(0).drivers().stream()
+                .filter(driver -> driver.kernel() == world.kernel(0))
+                .forEach(driver -> driver.tell(kernel -> kernel.raiseVersion(Versions.V6)));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        client.await(client.frontDesk().move(Move.to("till", 2, Move.Authority.FORCED)));
+        world.settle();
+        world.leaderOf(2).crash();
+        for (int round = 0; round < 3; round++) {
+            assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+        }
+        world.heal();
+
+        assertThat(world.kernel(2).version()).isEqualTo(versionOfTarget);
+        assertThat(paid).containsExactly(0);
+        assertThatAllInsistWithSuccess(Habit.OVERWRITES, 1);
+    }
+
+    @Test
+    void aLaneThatIsCutWhileItIsStillAPromiseStaysBrokenAsAnObject() {
+        startWithLowCaps();
+        assertThat(failureOf(till.keepAndPay(20, 8 << 10))).isEqualTo("ConnectionCut");
+        world.settle();
+
+        assertThat(failureOf(till.pay(100, 1, 0))).isEqualTo("ConnectionCut");
+        assertThat(paid).doesNotContain(100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The label ends when the vat's entry does", withExceptions = AssertionError.class)
+    void aLaneThatAVatHoldsOnlyInAMessageToItselfStaysBroken() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        client.await(till.passTo(till));
+        world.settle();
+
+        assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+    }
+
+    @Test
+    void aClientsRefusedLaneStaysBrokenWhileOneOfItsResultsIsHeld() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Bank first = client.service(NAME, Bank.class, "a");
+        Bank held = client.await(client.service(NAME, Bank.class, "a"));
+        var _ = first.pay(0, new byte[0]);
+        assertThat(failureOf(first.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(first);
+        for (int round = 0; round < 3; round++) {
+            world.settle();
+            Bank again = client.service(NAME, Bank.class, "a");
+            assertThat(failureOf(again.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+            assertThat(failureOf(held.pay(3, new byte[0]))).isEqualTo("ServiceFull");
+            client.release(again);
+        }
+
+        assertThat(paid).containsExactly(0);
+    }
+
+    @Test
+    void aClientsRefusedLaneRunsNoCallOnAResultWhoseObjectWasReleased() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Bank result = client.service(NAME, Bank.class, "a");
+        Bank object = client.await(result);
+        var _ = object.pay(0, new byte[0]);
+        assertThat(failureOf(object.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(object);
+        world.settle();
+
+        assertThat(failureOf(result.pay(2, new byte[0]))).isNotEmpty();
+        assertThat(paid).containsExactly(0);
+    }
+
+    @Test
+    void aKeyedRetryThroughALookupGetsItsFirstAnswerAfterAnotherCallerWasRefused() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        var process = world.clientProcess("named", "east", options -> options.named("n"));
+        assertThat(failureOf(payOnce(process.client()))).isEmpty();
+        Bank other = client.await(client.lookup(NAME, Bank.class));
+        var _ = other.pay(1, new byte[0]);
+        assertThat(failureOf(other.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+        world.settle();
+
+        Promise<Void> retry = payOnce(process.restart());
+        world.runUntil(retry::isSettled);
+        assertThat(retry.failure()).isEmpty();
+        assertThat(paid).containsExactly(0, 1);
+    }
+
     @Test
     void aClientThatAlwaysHasAResultOfServiceReachesAServiceThatWasCreatedAgain() {
         start(plan(), ServicePolicy.DEFAULT);
@@ -242,10 +371,19 @@ class BrokenLanesTest {
         assertNothingIsLeft();
     }
 
-    private void cutTheLane() {
+    private static Promise<Void> payOnce(Client caller) {
+        Bank bank = caller.await(caller.lookup(NAME, Bank.class));
+        return caller.once("key", () -> bank.pay(0, new byte[0]));
+    }
+
+    private void startWithLowCaps() {
         Caps low = new Caps(8 << 10, 16 << 10, Long.MAX_VALUE, 50_000, 100_000);
         start(plan().settings(Settings.DEFAULT.with(low)), ServicePolicy.DEFAULT);
         serve();
+    }
+
+    private void cutTheLane() {
+        startWithLowCaps();
         client.await(till.keep());
         world.settle();
         assertThat(failureOf(till.pay(0, 20, 8 << 10))).isEqualTo("ConnectionCut");

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A caller's calls in one lane keep their order, however it comes by its references. */
 class LanesTest {
@@ -181,36 +180,6 @@ class LanesTest {
         client.await(kept.pay(0));
 
         assertThat(paid).containsExactly(0);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A lookup gives a reference of its own", withExceptions = AssertionError.class)
-    void oneCallersLookupsOfAServiceKeepItsOrder() {
-        Till witness = start(ServicePolicy.DEFAULT);
-        Bank first = client.await(client.lookup(NAME, Bank.class));
-        Bank second = client.await(client.lookup(NAME, Bank.class));
-        IntStream.range(0, MANY).forEach(number -> first.note(number, witness));
-        client.await(second.pay(MANY));
-        world.settle();
-
-        assertThat(paid).isSorted();
-    }
-
-    @Test
-    @ExpectedToFail(value = "The new process asks for a new reference", withExceptions = AssertionError.class)
-    void aNamedClientsCallsFollowThoseFromBeforeItsRestart() {
-        start(ServicePolicy.DEFAULT);
-        var process = world.clientProcess("named", "east", options -> options.named("n"));
-        client = process.client();
-        Till known = client.await(client.lookup("till", Till.class));
-        Bank first = client.await(lane());
-        IntStream.range(0, 10 * MANY).forEach(number -> first.note(number, known));
-        client.awaitSaved();
-        client = process.restart();
-        client.await(lane().pay(10 * MANY));
-        world.settle();
-
-        assertThat(paid).isSorted();
     }
 
     @Test
