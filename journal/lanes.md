@@ -49,6 +49,37 @@ Now a broken lane fails its flush, and the caller notes that failure beside the 
 
 A request that failed with `NoSuchVat` gave no reference, so a program that starts before its service does not stay broken.
 
+## A lane still has many objects
+
+Four histories leave one caller with two references to a lane: two lookups, a lane that came in a message, a reference from before the raise, and a named client's restart. Each was judged by what an ordinary vat promises in the same history.
+
+While either reference is still a promise, an ordinary vat promises no order, since two promises are two references. That half is no bug, and `SeparateLaneObjectsTest` shows a kept reference overtaking a lookup there.
+Once both are awaited, an ordinary vat has given the same object twice, so send order applies. A named session is one sender across its restarts. A service has given two objects, so that half is a bug in all four histories.
+The same test holds the first call at the gate. The ordinary vat then runs neither call, and the service runs the second.
+
+The cause is that one object is both the unit that the kernel orders and the unit that `ServiceFull` breaks. Order wants one object for all callers, and a break wants one for each.
+
+| Option | Verdict |
+|---|---|
+| One `Lane` for each name, replaced once it is broken | Built as a prototype, and rejected: see below. |
+| One `Lane` for each caller and name, kept by the service | Not built. It leaves hand-overs and old references, and has the first two faults below. |
+| Refuse a `lookup` of a service | Not built. Clients of 0.5.0, JavaScript and `/call` depend on it, and the other three histories stay. |
+| The caller treats `lookup` as `service(name, "")` | Not built. It cannot tell a service from a vat before the answer, so calls to every vat would need flushes. The other three histories stay. |
+| One chain of receipts for all of a lane's objects | Not built. It narrows the window, but a call that waits at the gate is still overtaken. |
+| One `Lane` for each name, and a full backlog that slows its callers in place of refusing them | Not built. It is the likeliest whole fix, since a cut then breaks only the caller's own entry, and labels and flushes are not needed for that. But it changes what `--backlog` means, and needs clients that know a lane by a mark in the answer. |
+
+The prototype was a table in `CallQueue` from a lane's name to its object, whose row a refusal removed. All four histories then kept their order. That of the raise did so only because the prototype also ran at version 5, and objects that 0.5.0 made would stay distinct.
+Its table never shrank. It also failed in these ways, of which the first two are in the clients of 0.5.0 and so cannot be mended:
+
+| Fault | Test that shows it |
+|---|---|
+| A client tells a lane from a vat by asking twice and getting two objects. With one, `once` knows the lane by its object. After another caller's refusal has replaced that, a true retry fails with `KeyReused` as `NOT_RUN`, though its call ran. A table that forgot unused lanes would do that at any restart. | `BrokenLanesTest.aKeyedRetryThroughALookup*` |
+| Two results of `service` share a handle, so one holder's `release` ends the other's. | `LanesTest.oneHoldersRelease*` |
+| One caller's refusal breaks a bystander's reference. | `ServicesTest.aFullBacklogBreaks*` |
+| After a loss, asking again gives the same stranded object. The prototype would have to replace that too. | `StrayLanesTest`, `LaneAtTheGateTest` |
+
+The prototype ran with this release's client, whose handles and `Lookup` work as 0.5.0's do in these respects.
+
 ## Positions
 
 A call's number in its queue already rose within each lane. But it began at 1 in a service that was created again, and went back at a restore, after which a receiver would have refused every call. It is now at least the time in microseconds.
@@ -72,6 +103,7 @@ five rules in turn, and the runs notice each. Neither runs beside `abandon`, a r
 | `ServicesTest.oneCallersReferencesToALaneKeepItsOrder` | It now passes. |
 | `ServicesTest.norDoesOneThatOverrunsByMinutes`, expected to fail | It asked what no node can give. `LanesTest.aReceiverCanRefuse*` has the same history, and demands `UNKNOWN` and that the position shows the attempt to be late. |
 | `ServicesTest.aFullBacklogBreaks*`, `whatIsTooLarge*`, `StrayLanesTest` | They get their second reference from `renewService`. The first now also demands that `service` stays broken. |
+| `LanesTest.oneCallersLookups*` and `aNamedClientsCallsFollow*`, expected to fail | `SeparateLaneObjectsTest` replaces them. They raced a long chain of receipts, which a partial fix would pass. The new ones hold the first call at the gate. The restart now awaits its lane, since an ordinary vat promises nothing otherwise. |
 | `LaneAtTheGateTest` | It holds calls by the lane object's name, so it gets its two references to one lane from `lookup`. |
 
 ## Second reading
@@ -85,3 +117,11 @@ This is an independent reading, by a model. It found the callers that failed for
 - A Java client that never calls `release` or `renewService` keeps a broken lane until the collector finds it, which can be long.
 
 Three real nodes went from 0.5.0 to 0.6.0, partly back, and on to the raise, with kills and moves. A client and a worker of each release ran throughout, with posts to an IPv4 and an IPv6 address. All 31,970 calls had the right answer, one key, at most one position, and the promised order.
+
+## Third reading
+
+Another independent reading, by a model, tried the noted break in the simulator. A held lane stayed broken across a move and a crash, also on a kernel that was still at version 5, and could then be let go.
+So did a lane that was cut while it was a promise, and a client's lane of which other results were released.
+
+One history does let a later call run. A vat sends its only copy of a broken lane to one of its own objects. The vat has no entry for the lane while that message travels, so the label ends, and `service` then gives a new reference.
+That is a hand-over, and the known issue now names it. Holding the lane for one more flush would not end the case, since the message can wait for longer than the flush.
