@@ -15,7 +15,8 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A kept answer with references | `KeptAnswers.keep` |
 | A call's id whose name is of the kind `OBJECT` | `CallId.kindAt`. Clients of 0.5.0 read any kind of name there. |
-| A row that lists what it shares, and a vat's time with added seconds | `TurnScope` |
+| A row that lists what it shares | `SharedRows.prepare` |
+| Notes after a value that say which texts are times | `notesTimes`, in a vat and in a client. A client of 0.5.0 reads them as dates that apply nowhere. |
 | A service's table `traces` | `CallQueue` leaves it empty at 5. |
 | The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
 | The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |
@@ -34,7 +35,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `globalId()`, and longer skips of serial numbers | Other values of the same forms |
 | A schema with no `WORK` parts | Only 0.4.0 compared those. |
 | A jar that was packed again | It is an ordinary jar. |
-| A client's time with added seconds | It is text with a longer head. See the exceptions below. |
+| A log's members after an override, with a vote that is shared among three voters | 0.5.0 reads the form, and then also needs all three. Only this release separates the votes again, which its leader does at once. If a node of 0.5.0 leads by then, the group needs all three for an election until its voters next change. That can cost time, but no commit. |
 | `MayFound` and the amendment `Found` | A node sends them only while its map has no token, and `init` refuses a configuration of 0.5.0. |
 
 `Welcome` has the bytes that it had at 5. `Repair.Point` is gone, and 0.5.0 sends it only at version 4. The charter's format is the same, and no file is new in a data folder.
@@ -60,8 +61,7 @@ The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gap
 
 ## Exceptions that remain
 
-- **A client of 0.5.0 can get `KeyReused`, as `NOT_RUN`, for a request that ran,** if it passes `once` [a vat's time](standard-forms.md#times) and retries across the raise. It hashes the value's bytes, so only leaving vats' times as they were would end this.
-- A node of 0.5.0 refuses a newer client's choice among overloaded constructors that take a whole-minute time.
+- A client of 0.5.0 that died with an early keyed request can get `KeyReused`, as `UNKNOWN`, for a retry across the raise with [a vat's time](standard-forms.md#times).
 - A path with `~` or `$NAME` in a configuration is refused, where 0.5.0 took it literally. The changelog has the step.
 - While a node of 0.5.0 leads a program's registry, it makes any rollback by its own rules, also one with `--park`. It answers `token replace` with "unknown kind of Amendment", and changes nothing.
 - After the raise, 0.5.0's `export` and `abandon` refuse, and say why. Its other commands that were tried, `backup` among them, go on working.
@@ -73,6 +73,7 @@ The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gap
 | Four rolling upgrades under load and faults, with 0.5.0's clients: part of the way, back, all the way, and a raise that meets a kill. Two used `spread`, and two random programs. | An outside checker passed all 125,000 requests. |
 | Six nodes in two regions: all old, mixed, all new, all old again, and raised. At each stage both releases' commands made and revoked tokens, moved and ended vats, upgraded, dismissed failures, took backups and read the audit log. | No command failed but those above, and both listed the same audit log. |
 | Throughout that, a client and a worker of each release used a worker's service, a posted one, `once` and times. | None of 4,206 rounds failed. Each of 12,600 calls to a service kept one key. |
+| Each release's client passed `once` a vat's promise of a time at version 5, and both retried every key at 6. | All got their first results. Only this run had the final form of times. |
 | In a mixed cluster, each release's commands added a node, drained one, and abandoned a region. | All ended. |
 | 0.5.0 restored this release's backup of version 5. This release restored one of version 6 that 0.5.0's command had taken. | Every vat had its rows. |
 | A full stop from the second release, with map 1 | Its token was refused before the fix, and works after it. |
