@@ -222,7 +222,7 @@ class BrokenLanesTest {
     void aRefusedLaneStaysBrokenAcrossAMoveAndACrashUntilItIsLetGo(int versionOfTarget) {
         start(plan().clusterVersion(versionOfTarget), ServicePolicy.DEFAULT.withBacklogBytes(1));
         world.leaderOf(0).drivers().stream()
-                .filter(driver -> driver.kernel() == world.kernel(0))
+                .filter(driver -> driver.kernel().equals(world.kernel(0)))
                 .forEach(driver -> driver.tell(kernel -> kernel.raiseVersion(Versions.V6)));
         serve();
         client.await(till.keep());
