@@ -96,3 +96,4 @@ The changed tests are as strict, with two remarks. `Leftovers` allows eight skip
 
 Two runs of `--spread --abandon` never removed their lost nodes, and both were faults of the simulated operator. With seed 78000086 it did not vouch for a move's empty newcomer, which `override` now demands.
 With 81000137 it vouched for every member, and one was removed before the request arrived.
+With 83000016 the run waited for a moment with every replica sound, while it went on stopping kernels with injected errors. It now suspends those for the second half of that wait, whose limit is unchanged.

@@ -40,6 +40,7 @@ final class LostNodes {
 
     private final World world;
     private final Setting setting;
+    private final Bugs bugs;
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
     private final @Nullable PromiseBreaker breaker;
@@ -53,6 +54,7 @@ final class LostNodes {
     LostNodes(World world, Setting setting, Recorder recorder) {
         this.world = world;
         this.setting = setting;
+        bugs = recorder.bugs;
         goesOn = setting.chores().contains(Chore.GO_ON);
         dice = new SplittableRandom(setting.seed() * 43);
         breaker = goesOn && setting.seed() % 3 == 0 ? new PromiseBreaker(world, recorder, setting.seed()) : null;
@@ -218,12 +220,16 @@ final class LostNodes {
         if (setting.replicas() > 1) {
             // The map outlives a region only if its other two replicas are sound.
             world.heal();
+            boolean hasBugs = bugs.areActive();
             for (int attempt = 0; !isEveryReplicaSound(); attempt++) {
                 if (attempt == MOST_ATTEMPTS / 2) {
+                    // In a busy run, failed reads can stop one replica after another.
+                    bugs.setActive(false);
                     NewFolders.acceptForWholeMoves(world, world.operator(SURVIVOR));
                 }
                 pause(attempt, "some replicas never caught up");
             }
+            bugs.setActive(hasBugs);
         }
         loss.strike();
         endRepairedSpan(world.now().toEpochMilli());
