@@ -24,6 +24,7 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Zones;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
@@ -351,18 +352,17 @@ final class Operator {
         dead.restart();
     }
 
-    /**
-     * It accepts no loss. No twin is running by now, so any empty replica, such as a move's newcomer, may count. It names only
-     * the group's own nodes, since another may be removed while the request is on its way.
-     */
+    /** It accepts no loss, and vouches only for the empty replicas of a group that is moving. Any other must go on without that. */
     static AdminRequest losslessOverride(World world, int group) {
-        List<String> names = world.nodes().stream()
+        List<String> newcomers = world.nodes().stream()
                 .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == group))
+                .filter(node -> node.charter().seat(group) instanceof Seat seat
+                        && !seat.leaving().isEmpty())
                 .map(SimulatedNode::name)
                 .filter(name -> world.map().members().stream()
                         .anyMatch(member -> member.name().equals(name)))
                 .toList();
-        return new AdminRequest.OverrideGate(group, new OverrideConsent(names, false));
+        return new AdminRequest.OverrideGate(group, new OverrideConsent(newcomers, false));
     }
 
     private List<SimulatedNode> nodesWithReplicas() {
