@@ -36,7 +36,8 @@ import picocli.CommandLine.Parameters;
                     + " It refuses if that node answers this command, or another node.",
             "",
             "It needs most of the replicas, and refuses unless their disks must have every commit. Where a machine is"
-                    + " destroyed, start its node on an empty folder, and name it with --destroyed.",
+                    + " destroyed, start its node on an empty folder, and name it with --destroyed. Beside only one"
+                    + " sound replica of three, name both of the others.",
             "",
             "A kernel whose only replica restarts, or most of whose replicas do, also waits for the map. Override"
                     + " that only if you know that its folders are the latest.",
@@ -76,7 +77,7 @@ public final class OverrideCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "NODE",
             description =
-                    "Says that the disk which this node had is gone for good, so that its empty replacement counts.")
+                    "Says that the disk which this node had is gone for good, so that nothing waits for it and its empty replacement counts.")
     private List<String> destroyed = new ArrayList<>();
 
     @Option(

@@ -44,15 +44,26 @@ public record OverrideQuorum(int replicas, List<Integer> holders, Set<Integer> p
      * @param destroyed those whose earlier disks are gone for good, so that their empty replacements count
      */
     public boolean hasMost(List<Integer> destroyed) {
-        boolean areSoundOnesAQuorum =
-                holdsEveryCommit() && best().orElseThrow().members().isMajority(this::isSound);
-        if (areSoundOnesAQuorum && 2 * (holders.size() - unsound().size()) > replicas) {
+        boolean areSoundOnesAQuorum = areSoundOnesAQuorum();
+        if (areSoundOnesAQuorum && areMostSound()) {
             return true;
         }
         long doubtful = empty().stream()
                 .filter(holder -> !areSoundOnesAQuorum && !destroyed.contains(holder))
                 .count();
         return 2 * (absent().size() + doubtful) < replicas;
+    }
+
+    /**
+     * The absent whose disks may have commits that no log here shows. An earlier override took most replicas, so the sound ones can
+     * all have missed it, unless they are most too.
+     */
+    public List<Integer> mayHaveGoneOn(List<Integer> destroyed) {
+        return areMostSound() || areSoundOnesAQuorum()
+                ? List.of()
+                : absent().stream()
+                        .filter(holder -> !destroyed.contains(holder))
+                        .toList();
     }
 
     /** Whether the members that are not sound are too few to have committed anything by themselves. */
@@ -74,6 +85,14 @@ public record OverrideQuorum(int replicas, List<Integer> holders, Set<Integer> p
     /** The end of the log that the group would go on from. */
     public LogPosition bestEnd() {
         return best().map(Answer::last).orElse(LogPosition.ORIGIN);
+    }
+
+    private boolean areMostSound() {
+        return 2 * (holders.size() - unsound().size()) > replicas;
+    }
+
+    private boolean areSoundOnesAQuorum() {
+        return holdsEveryCommit() && best().orElseThrow().members().isMajority(this::isSound);
     }
 
     private Optional<Answer> best() {

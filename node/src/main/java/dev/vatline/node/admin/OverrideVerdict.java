@@ -58,7 +58,10 @@ public final class OverrideVerdict {
 
     /** Whether confirmed commits may be missing, or a machine that an empty folder replaces may be serving elsewhere. */
     public boolean risksLoss(List<String> destroyed) {
-        return !quorum.holders().isEmpty() && (mayLackCommits() || !hasMost(idsOf(destroyed)));
+        return !quorum.holders().isEmpty()
+                && (mayLackCommits()
+                        || !hasMost(idsOf(destroyed))
+                        || !mayHaveGoneOn(destroyed).isEmpty());
     }
 
     /** Whether enough replicas take part for any consent to let it go on. */
@@ -91,6 +94,12 @@ public final class OverrideVerdict {
         }
         if (mayLackCommits()) {
             return refusal(summarizeLoss() + " If no node can bring them back, repeat this with --accept-data-loss");
+        }
+        if (hasMost(idsOf(consent.destroyed()))) {
+            return refusal(
+                    ("%s may have confirmed calls of %s after an override that the sound replica missed. Bring it back. If its"
+                                    + " disk is destroyed, add it to --destroyed")
+                            .formatted(names(mayHaveGoneOn(consent.destroyed())), Charter.show(group)));
         }
         return refusal(
                 ("the replicas of %s on %s are empty, and the machines that they replace may still be serving it. If those"
@@ -131,6 +140,10 @@ public final class OverrideVerdict {
 
     private boolean hasMost(List<Integer> destroyed) {
         return quorum.hasMost(isUnborn() ? quorum.empty() : destroyed);
+    }
+
+    private List<Integer> mayHaveGoneOn(List<String> destroyed) {
+        return isUnborn() ? List.of() : quorum.mayHaveGoneOn(idsOf(destroyed));
     }
 
     private boolean mayLackCommits() {

@@ -54,7 +54,31 @@ class OverrideTest {
                 .asString()
                 .contains("Refused", "--destroyed");
 
-        assertOverrideResumesService("east-2");
+        assertOverrideResumesService("east-1", "east-2");
+    }
+
+    /** By its own log, nothing can have committed without the one that returns. The map's replicas are as far behind. */
+    @Test
+    void aReplicaThatMissedAnOverrideDoesNotGoOnWhileALaterCopyMayBeOnlyAway() {
+        start(World.plan().regions("east").start());
+        world.node("east-2").crash();
+        world.run(Duration.ofSeconds(10));
+        world.node("east-1").crash();
+        world.node("east-2").restart();
+        assertOverrideResumesService();
+        world.node("east-2").crash();
+        world.node("east-0").destroy();
+        List.of("east-0", "east-1").forEach(name -> world.node(name).restart());
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(override(new OverrideConsent(List.of("east-0"), false)))
+                .asString()
+                .contains("Refused", "east-2 may have confirmed calls");
+
+        world.node("east-2").restart();
+        CompletableFuture<Long> answer = client.future(tally.count(3));
+        world.run(Duration.ofMinutes(1));
+        assertThat(answer).isCompletedWithValue(3L);
     }
 
     @Test
@@ -85,9 +109,9 @@ class OverrideTest {
         assertThat(reply.toString())
                 .contains("Refused", holders.get(0).name(), holders.get(1).name());
 
-        holders.get(1).crash();
+        holders.get(1).destroy();
         holders.get(2).restart();
-        assertOverrideResumesService(holders.get(2).name());
+        assertOverrideResumesService(holders.get(1).name(), holders.get(2).name());
     }
 
     /** The command takes two seconds, in which the replicas notice the cut. */
@@ -103,9 +127,9 @@ class OverrideTest {
                 .noneMatch(node ->
                         node.replicas().stream().anyMatch(replica -> replica.group() == 0 && replica.isServing()));
 
-        holders.get(1).crash();
+        holders.get(1).destroy();
         holders.get(2).restart();
-        assertOverrideResumesService(holders.get(2).name());
+        assertOverrideResumesService(holders.get(1).name(), holders.get(2).name());
     }
 
     private List<SimulatedNode> cutBetweenTheLastTwoVoters() {
