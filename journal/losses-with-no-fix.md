@@ -83,7 +83,7 @@ Two sides of a cut can both go on only if an operator starts an empty node in pl
 Replica A is destroyed. B restarts, C was behind, and the map is down or has yet to hear of the last calls.
 
 1. B is on its latest folder, and no call was confirmed after it.
-2. A and B confirmed a call, and B's folder was then put back from a copy. Or B was away while an override let A and C go on, and C's disk is lost too.
+2. A and B confirmed a call, and B's folder was then put back from a copy. Or B was away while an override let A and C go on, and C's disk is declared destroyed too.
 
 The folders that are left are the same. An override must go on in the first, and loses the call in the second. Two of three disks are lost or old, and `--accept-risk` is the operator's word that they are not.
 

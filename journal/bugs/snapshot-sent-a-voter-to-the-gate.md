@@ -14,4 +14,4 @@ while another voter is down. An override, or the return of that node, ends the w
 **Tried.** Also skipping the gate if the log's index has grown mends that seed and the directed test. It was left out, since it changes
 when a replica may vote, and was not tried against old disks.
 
-**Tests.** `SnapshotOfAnOlderTermTest.theOtherTwoGoOn` and `GateStormTest.itRecoversFromThisStormToo` are expected to fail.
+**Tests.** `SnapshotOfAnOlderTermTest.theOtherTwoGoOn` and `GateStormTest.itRecoversFromThisStorm*` are expected to fail.
