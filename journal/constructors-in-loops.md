@@ -33,3 +33,7 @@ The row about a needless vouch for another statement in a branch ended by the ru
 Five upgrades were accepted though their loops ran more often, since no instruction named the code that changed. The likeliest was a new constant under `EnumSet.allOf(Currency.class)`. The fingerprint now also has an enum whose class is
 named, the `equals`, `hashCode` and `toString` of each object that is made, and the types that handlers catch.
 A new `static final` object in a class whose other constant a loop reads needs a vouch, since one static block makes both.
+
+A third reading, also by a model, found seven more. Five have ended. An object that `K::new` makes now counts like one that `new` makes. The three methods of the JDK that can list an enum
+whose class is not named, as `EnumSet.complementOf(EnumSet.of(home))` does, now reach all of the program's enums. Two are a known issue: an argument's own `equals` or `compareTo`, and a class's supertypes. Counting every class
+that an argument can hold would end the first. But any constructor with a branch would then need a vouch for each new constant or component in its arguments.

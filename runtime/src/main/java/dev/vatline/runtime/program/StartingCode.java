@@ -42,6 +42,10 @@ final class StartingCode {
     private static final Pattern FINDS_RESOURCES =
             Pattern.compile("java/.*\\.(get(System)?Resource.*|resources|getBundle)|java/util/ServiceLoader\\..*");
 
+    /** These need no class to be named, so they may list the constants of any enum. */
+    private static final Set<String> LISTS_CONSTANTS =
+            Set.of("java/util/EnumSet.complementOf", "java/util/EnumSet.range", "java/lang/Class.getEnumConstants");
+
     private static final List<Method> OF_EVERY_OBJECT = List.of(
             new Method("", "equals", "(Ljava/lang/Object;)Z"),
             new Method("", "hashCode", "()I"),
@@ -102,16 +106,24 @@ final class StartingCode {
     private Stream<Method> runByTheJdk(Instruction instruction) {
         if (instruction instanceof ConstantInstruction.LoadConstantInstruction constant
                 && constant.constantEntry() instanceof ClassEntry literal) {
-            return Stream.of(literal.asInternalName())
-                    .filter(name -> code.has(name) && code.parentOutside(name).equals("java/lang/Enum"))
-                    .map(Method::staticBlocks);
-        } else if (instruction instanceof NewObjectInstruction made
-                && !code.isDurable(made.className().asInternalName())) {
-            List<String> owners = code.ancestry(made.className().asInternalName());
-            return OF_EVERY_OBJECT.stream()
-                    .flatMap(method -> code.resolve(owners, method.name(), method.descriptor()).stream());
+            return Stream.of(literal.asInternalName()).filter(code::isEnum).map(Method::staticBlocks);
         }
-        return Stream.empty();
+        return OwnCode.called(instruction).flatMap(callee -> {
+            if (LISTS_CONSTANTS.contains(callee.owner() + "." + callee.name())) {
+                return code.enums().map(Method::staticBlocks);
+            }
+            return callee.name().equals(INIT_NAME) && !code.isDurable(callee.owner())
+                    ? runOnAnObjectOf(callee.owner())
+                    : Stream.empty();
+        });
+    }
+
+    private Stream<Method> runOnAnObjectOf(String made) {
+        return Stream.concat(
+                code.callableFromOutside(made).stream(),
+                OF_EVERY_OBJECT.stream()
+                        .flatMap(method ->
+                                code.resolve(code.ancestry(made), method.name(), method.descriptor()).stream()));
     }
 
     private List<Integer> keptPlaces(Method method, Set<String> read) {
