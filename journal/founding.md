@@ -61,3 +61,11 @@ Other worlds begin with their token in the first map, which spares each test a r
 | `ForgottenPastTest.aFolderThatMissedAFalseFoundingIsSetAside` | It founds twice with one token, since otherwise the folder is refused sooner. |
 | `RestoreRulesTest.onlyTheTokenThatWasMadeForThisRestoreIsTaken` | Deleted: no configuration has a token. `OneNodeIT` shows that a second restore knows none, and that one with an id is refused. |
 | `OperationsIT`, `OneNodeIT`, `BackupIT`, `TrialRestoreIT` | They follow the new commands. The checks of the two notes became checks of the id, of a finished file and of a kept draft. |
+| `PeerGuardTest.refusesANodeOfAnotherCluster` | It changes each half of the id in turn, and requires the message for each. |
+
+## Second reading
+
+This is an independent reading, by a model. It agrees that founding on empty machines with no id belongs in the failure model: the nodes' files and packets are the same in both histories.
+
+It found that `init` could be told that the cluster was "already founded" by its own token, and then deleted the only copy of that token. The node that it asked had yet to hear of the commit, and passed on the refusal of one that had.
+Now only a node that has the tokens says so, after comparing their digests.

@@ -91,3 +91,8 @@ Having clients refuse to send such a token was rejected: an operator whose only 
 | `RemovedNodeTest.aClientThatStartsLaterDoesNotTakeItForAMember` | No client can tell. It now shows that the removed node leads to no vat, and `AuthorityTest` that an expired certificate is refused. |
 | `RemovedNodeTest.itIsNotShownTheSecretOfAnEarlierReleasesToken` | Deleted. `OldTokensTest` shows that such a secret opens nothing but one replacement. |
 | `tokens.test.js` | Its unknown token has today's prefix. |
+
+## Second reading
+
+This is an independent reading, by a model. It agrees with both cases for the failure model. A region that must serve while it is cut off gets the same packets whether or not a token was revoked elsewhere.
+A new client that reaches only a removed node gets the bytes that a member which is cut off would send. In both, only an expiry bounds the time.

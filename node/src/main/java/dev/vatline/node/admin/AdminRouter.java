@@ -266,6 +266,7 @@ public final class AdminRouter {
                 answers -> checkFounders(founders -> answers.stream()
                         .filter(AdminReply.Refused.class::isInstance)
                         .findFirst()
+                        .map(AdminRouter::unlessFoundedMeanwhile)
                         .or(founders::objection)
                         .or(() -> Optional.of(leaderless).filter(_ -> answers.size() < nodes.size()))
                         .ifPresentOrElse(
@@ -274,6 +275,13 @@ public final class AdminRouter {
                                         new AdminRequest.PermitFounding(),
                                         Charter.KEEPERS,
                                         _ -> reply.accept(leaderless)))));
+    }
+
+    /** The token that a founder has may be this request's own, which only a node that has it can tell. */
+    private static AdminReply unlessFoundedMeanwhile(AdminReply refusal) {
+        return refusal.reason().equals(Founding.ALREADY)
+                ? new AdminReply.Unavailable("a founder has a first token, and this node has yet to hear which")
+                : refusal;
     }
 
     private void checkFounders(Consumer<FoundingCheck> then) {

@@ -20,8 +20,10 @@ import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +138,23 @@ class InitTest {
 
         assertThat(List.of(world.await(one), world.await(other)))
                 .containsExactlyInAnyOrder(DONE, new AdminReply.Refused(Founding.ALREADY));
+    }
+
+    @Test
+    void repeatsThatRaceTheCommitOfTheirOwnTokenAreNotToldThatAnotherFoundedTheCluster() {
+        start(4, 3);
+        wipe(world.nodes());
+        world.run(A_WHILE);
+        for (SimulatedNode from : world.nodes()) {
+            world.nodes().forEach(to -> world.network().setDelay(from.host(), to.host(), Duration.ofMillis(40)));
+        }
+        List<CompletableFuture<AdminReply>> repeats = new ArrayList<>();
+        for (int number = 0; number < 40; number++) {
+            repeats.add(world.init(World.TOKEN));
+            world.run(Duration.ofMillis(25));
+        }
+
+        assertThat(repeats).map(world::await).containsOnly(DONE);
     }
 
     @Test

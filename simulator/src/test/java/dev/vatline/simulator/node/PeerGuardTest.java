@@ -44,19 +44,12 @@ class PeerGuardTest {
                         process,
                         Incarnation.UNKNOWN),
                 "different clusters");
-        assertRefused(
-                "west-0",
-                new Hello(
-                        PeerMessage.VERSION,
-                        fingerprint + 1,
-                        cluster,
-                        "east-0",
-                        9,
-                        LOOP,
-                        Lane.LINKS,
-                        process,
-                        Incarnation.UNKNOWN),
-                "settings differ");
+        assertRefused("west-0", helloWithId(fingerprint ^ (1L << Integer.SIZE)), "settings differ");
+        assertRefused("west-0", helloWithId(fingerprint ^ 1), "founded it twice");
+    }
+
+    private Hello helloWithId(long id) {
+        return new Hello(PeerMessage.VERSION, id, cluster, "east-0", 9, LOOP, Lane.LINKS, process, Incarnation.UNKNOWN);
     }
 
     @Test
