@@ -86,10 +86,16 @@ public record KeeperCopies(Leadership leadership, Self self) {
                 .orElse(null);
     }
 
-    /** Does nothing if an entry has been added among these, or changed, while they were on their way. */
+    /** Does nothing if an entry has been added among these, or changed, while they were on their way. Later ones do not matter. */
     void markSent(Unsent batch, Runnable then) {
-        if (batch.equals(unsent(batch.part))) {
-            var next = new AuditRetention.Key(batch.page.nextMillis(), batch.page.nextNumber());
+        var next = new AuditRetention.Key(batch.page.nextMillis(), batch.page.nextNumber());
+        CopyMarks.Sent sent = progress(batch.part);
+        if (sent != null
+                && sent.kernel() == batch.kernel
+                && batch.part
+                        .read(sent.next(), line -> line.key().isBefore(next))
+                        .entries()
+                        .equals(batch.page.entries())) {
             new CopyMarks(leadership.rows()).setSent(batch.part.space(), new CopyMarks.Sent(batch.kernel, next));
             leadership.commit(then);
         }

@@ -53,13 +53,14 @@ public record AuditLog(List<Line> entries, List<String> silent) {
             if (TableKeys.table(row.key()).equals(AuditEntry.TABLE)) {
                 entries.add(entry);
             } else {
-                copies.merge(
-                        identity(entry), entry, (one, other) -> one.outcome().equals(AuditEntry.STARTED) ? other : one);
+                copies.merge(identity(entry), entry, (one, other) -> other.updatedBy(one));
             }
         });
         Set<AuditEntry> originals =
                 entries.stream().map(entry -> entry.ending("")).collect(Collectors.toSet());
         ofKeepers.removeIf(entry -> originals.contains(entry.ending("")));
+        ofKeepers.replaceAll(
+                entry -> copies.getOrDefault(identity(entry), entry).updatedBy(entry));
         entries.addAll(0, ofKeepers);
         entries.forEach(entry -> copies.remove(identity(entry)));
         entries.addAll(copies.values());
@@ -116,13 +117,11 @@ public record AuditLog(List<Line> entries, List<String> silent) {
     /** Whether a kernel's own host has room for more of a holder's entries of one action. */
     public static boolean hasRoom(Kernel kernel, int id, String who, String action) {
         byte[] key = TableKeys.ofText(AuditRetention.shareOf(action, who));
-        return kernel
-                .examine(Query.of(TableKeys.range(Names.host(id), AuditEntry.SHARES_TABLE, key, key))
-                        .withValues(Limits.VALUE_BYTES))
-                .facts()
-                .stream()
-                .allMatch(fact ->
-                        valueOf((Fact.Saved) fact, AuditRetention.Share.class).hasRoomFor(1));
+        var page = kernel.examine(Query.of(TableKeys.range(Names.host(id), AuditEntry.SHARES_TABLE, key, key))
+                .withValues(Limits.VALUE_BYTES));
+        return page.facts().stream()
+                .map(fact -> valueOf((Fact.Saved) fact, AuditRetention.Share.class))
+                .allMatch(share -> share.hasRoomFor(action, 1, page.timeMillis()));
     }
 
     public static AuditRetention.Line lineOf(Fact.Saved row) {

@@ -380,7 +380,7 @@ public final class MapLeader {
 
     /** A revocation needs none, and nor does a new administrator, who is the way out. A node's own changes are few. */
     private void requireRoomInLog(String who, Amendment amendment) throws Amender.Objection {
-        AuditEntry entry = KeeperEntries.entryOf(0, who, amendment);
+        AuditEntry entry = KeeperEntries.entryOf(loop.wallMillis(), who, amendment);
         boolean isExempt = switch (amendment) {
             case Amendment.Revoke _, Amendment.Emptied _ -> true;
             case Amendment.Issue(Token token) ->

@@ -8,6 +8,7 @@ import dev.vatline.log.store.OfflineRows;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.values.directory.AuditRetention;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,42 @@ class KeeperEntriesTest {
 
         assertThat(own.hasRoomFor(entries.getFirst())).isFalse();
         assertThat(own.read(new AdminRequest.ReadEntries(0, 0)).entries()).startsWith(entries.getFirst());
+    }
+
+    @Test
+    void aFloodOfOriginalsPushesOutOnlyThoseThatArePastTheirNinetyDays() {
+        var own = new KeeperEntries(rows);
+        long day = Duration.ofDays(1).toMillis();
+        IntStream.range(0, 5).forEach(number -> own.add(quota(day + number)));
+        IntStream.range(0, 10).forEach(number -> own.add(quota(3 * day + number)));
+        assertThat(own.hasRoomFor(quota(91 * day))).isFalse();
+
+        long timeMillis = 92 * day;
+        while (own.hasRoomFor(quota(timeMillis))) {
+            own.add(quota(timeMillis++));
+        }
+
+        assertThat(timeMillis - 92 * day).isBetween(5L, 6L);
+        assertThat(own.read(new AdminRequest.ReadEntries(0, 0)).entries())
+                .extracting(entry -> entry.action() + " " + entry.timeMillis())
+                .startsWith(DROPPED + " " + (day + 4), "quota " + 3 * day);
+    }
+
+    @Test
+    void endsAreRefusedOnlyPastAGibibyte() {
+        var own = new KeeperEntries(rows);
+        var end = new AuditEntry(1, "ann", "end", "vat", "", AuditEntry.DONE);
+        var start = new AuditRetention.Key(0, 0);
+        String name = AuditRetention.shareOf("end", "ann");
+
+        own.setShare(name, new AuditRetention.Share(start, (1 << 30) - 100, 0, start));
+        assertThat(own.hasRoomFor(end)).isTrue();
+        own.add(end);
+        assertThat(own.hasRoomFor(end)).isFalse();
+    }
+
+    private static AuditEntry quota(long timeMillis) {
+        return new AuditEntry(timeMillis, "ann", "quota", "", LARGE, AuditEntry.DONE);
     }
 
     @Test

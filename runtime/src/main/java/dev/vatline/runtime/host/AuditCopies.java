@@ -13,7 +13,9 @@ record AuditCopies(HostAuditLog log) implements Calls.OfAuditCopies {
 
     @Override
     public Promise<Void> keepAuditCopy(AuditEntry entry) {
-        new AuditRetention(log).addCopy(new AuditRetention.Key(entry.timeMillis(), entry.number()), entry);
+        var key = new AuditRetention.Key(entry.timeMillis(), entry.number());
+        AuditEntry earlier = log.entries().get(key);
+        new AuditRetention(log).addCopy(key, earlier == null ? entry : earlier.updatedBy(entry));
         return Promise.done();
     }
 }

@@ -71,6 +71,8 @@ class DrainsAfterALossTest {
     @ExpectedToFail(value = "the map lists only its latest changes", withExceptions = AssertionError.class)
     void soItDoesAfterManyOtherChanges() {
         drain("west-1");
+        // The drain stays listed until a later entry has its second copy.
+        makeManyChanges();
         makeManyChanges();
 
         assertThat(surplusWithout("west-1")).hasSize(1);

@@ -24,6 +24,7 @@ import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.programs.ShopJars;
+import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.AuditRetention;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
@@ -138,6 +139,32 @@ class LostAuditEntriesTest {
     }
 
     @Test
+    void aConfirmedChangeStaysDoneThoughTheMapCopiedItWhileItWasUnderWay() {
+        Client client = world.clientProcess("script", "south", options -> options.onKernel(6))
+                .client();
+        String vat = nameInShard(0);
+        client.await(client.create(vat, Desk.class, Blueprint.of(Clerk.class).onKernel(3)));
+        var keepers = world.node("east-0").charter().keepers().replicas().stream()
+                .map(world.nodes()::get)
+                .toList();
+        List<SimulatedNode> slow = world.nodesIn("west").stream()
+                .filter(node -> !keepers.contains(node))
+                .toList();
+        slow.forEach(SimulatedNode::pause);
+        var ended = client.future(client.end(vat));
+        world.run(A_WHILE);
+        slow.forEach(SimulatedNode::resume);
+        world.await(ended);
+
+        abandonTheSouth();
+
+        assertThat(entriesOf(world))
+                .filteredOn(line -> line.action().equals("end"))
+                .extracting(AuditLog.Line::outcome)
+                .containsExactly(AuditEntry.DONE);
+    }
+
+    @Test
     void theEntryOfADismissalOutlivesAKernelThatIsLostRightAfterTheConfirmation() {
         ask(dismissal(6), AdminReply.Decided.class);
         abandonTheSouth();
@@ -157,6 +184,8 @@ class LostAuditEntriesTest {
         var ended = client.future(client.end(vat));
         assertThat(world.await(world.operator("south").ask(dismissal))).isInstanceOf(AdminReply.Unavailable.class);
         assertThat(ended).isNotDone();
+        client.await(client.create(vat, Desk.class, Blueprint.of(Clerk.class).onKernel(6))
+                .ping());
 
         cut.mend();
         world.await(ended);
@@ -271,19 +300,52 @@ class LostAuditEntriesTest {
     }
 
     @Test
-    void aHolderWhoseEndsFillTheirShareIsRefusedTheNext() {
+    void aHolderWhoseMovesFillTheirShareIsRefusedTheNextUntilTheyAreOld() {
+        Client client = fillShare("move");
+        Move move = Move.to("tally", 1, Move.Authority.FORCED);
+
+        long vats = world.kernel(0).census().vats();
+        assertThatThrownBy(() -> client.await(client.frontDesk().move(move)))
+                .hasMessageContainingAll("`move`", "90 days", "another holder");
+        assertThat(world.kernel(0).census().vats()).isEqualTo(vats);
+
+        world.skip(Duration.ofDays(91));
+        Client later = world.clientProcess("later", "east", options -> options.onKernel(0))
+                .client();
+        later.await(later.frontDesk().move(move));
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("vat7", "tally");
+    }
+
+    @Test
+    void aHolderWhoseDecisionsOfLongAgoFillTheirShareCanDecideAgain() {
+        AdminRequest dismissal = dismissal(0);
+        fillShare("dismiss");
+        world.skip(Duration.ofDays(91));
+        world.run(A_WHILE);
+
+        assertThat(ask(dismissal, AdminReply.Decided.class)).isEqualTo(new AdminReply.Decided(1));
+    }
+
+    @Test
+    void aHolderCanEndMoreVatsThanAShareHoldsAndLosesNoEntry() {
+        Client client = fillShare("end");
+
+        client.await(client.end("tally"));
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("vat0", "tally");
+    }
+
+    /** Fills the administrator's share in kernel 0, which gets a vat named tally, and returns a client of that kernel. */
+    private Client fillShare(String action) {
         Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
                 .client();
         client.await(
                 client.create("tally", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
         for (int number = 0; number < 8; number++) {
-            world.kernel(0).audit("admin", "end", "vat" + number, "x".repeat((int) (AuditRetention.SHARE_BYTES / 8)));
+            world.kernel(0).audit("admin", action, "vat" + number, "x".repeat((int) (AuditRetention.SHARE_BYTES / 8)));
             client.await(client.frontDesk().nowMillis());
         }
-
-        long vats = world.kernel(0).census().vats();
-        assertThatThrownBy(() -> client.await(client.end("tally"))).hasMessageContainingAll("`end`", "another holder");
-        assertThat(world.kernel(0).census().vats()).isEqualTo(vats);
+        return client;
     }
 
     @Test

@@ -28,6 +28,11 @@ public record AuditEntry(long timeMillis, String who, String action, String subj
         return Integer.toUnsignedLong(List.of(who, action, subject, detail).hashCode());
     }
 
+    /** Of this and a later copy of the same entry, the one to keep. Copies travel by two ways, so the later may lack the outcome. */
+    public AuditEntry updatedBy(AuditEntry copy) {
+        return copy.outcome.equals(STARTED) ? this : copy;
+    }
+
     public AuditEntry ending(String how) {
         return new AuditEntry(timeMillis, who, action, subject, detail, how);
     }

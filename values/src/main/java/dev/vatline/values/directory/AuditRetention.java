@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to one part of the audit log, and bounds it by age and by size. Each holder has a share for each action, and an action that has no room in
- * its share is refused. Only copies are pushed out, oldest first, and one note then counts those. New entries do all the trimming, a few
+ * its share is refused. Only copies, and entries past their first 90 days, are pushed out, oldest first. One note then counts those. New entries do all the trimming, a few
  * rows each, so it needs no timer and a wrong clock cannot empty the log.
  */
 public record AuditRetention(Store store) {
@@ -15,6 +15,10 @@ public record AuditRetention(Store store) {
     /** The action of a note. Its subject is the action of the entries that it stands for. */
     public static final String DROPPED = "dropped";
 
+    /** Applications end vats as they make them, so the recent entries of that action may take far more than a share. */
+    private static final long RECENT_END_BYTES = 1 << 30;
+
+    private static final Duration RECENT = Duration.ofDays(90);
     private static final long KEPT_MILLIS = Duration.ofDays(3653).toMillis();
     private static final Key FIRST = new Key(0, 0);
     private static final int EXPIRED_AT_ONCE = 2;
@@ -44,8 +48,15 @@ public record AuditRetention(Store store) {
      * @param note where their note is, if any have
      */
     public record Share(Key start, long bytes, long dropped, Key note) {
-        public boolean hasRoomFor(long moreBytes) {
-            return bytes + moreBytes <= SHARE_BYTES;
+        /** One that may have old entries has room. Adding to it pushes those out, or finds that there are none. */
+        public boolean hasRoomFor(String action, long moreBytes, long nowMillis) {
+            long limit = limitOf(action);
+            return bytes + moreBytes <= limit
+                    || (moreBytes <= limit && start.timeMillis < nowMillis - RECENT.toMillis());
+        }
+
+        private Share from(Key later) {
+            return new Share(later, bytes, dropped, note);
         }
 
         private Share plus(long moreBytes) {
@@ -70,16 +81,23 @@ public record AuditRetention(Store store) {
 
     public boolean hasRoomFor(AuditEntry entry) {
         Share share = store.share(shareOf(entry));
-        return share == null ? sizeOf(entry) <= SHARE_BYTES : share.hasRoomFor(sizeOf(entry));
+        return share == null
+                ? sizeOf(entry) <= limitOf(entry.action())
+                : share.hasRoomFor(entry.action(), sizeOf(entry), entry.timeMillis());
+    }
+
+    private static long limitOf(String action) {
+        return action.equals("end") ? RECENT_END_BYTES : SHARE_BYTES;
     }
 
     /** Why an action that has no room is refused. */
     public static String fullness(String action) {
-        return "this holder's entries of `%s` have filled their %d MiB of the audit log: use a token of another holder"
-                .formatted(action, SHARE_BYTES >> 20);
+        return ("this holder's entries of `%s` have filled their %d MiB of the audit log. Each makes room once it is %d days old."
+                        + " To go on now, use a token of another holder: see `vatline token create --help`")
+                .formatted(action, limitOf(action) >> 20, RECENT.toDays());
     }
 
-    /** It pushes nothing out, even if there is no room. Adding under a key again only replaces its entry. */
+    /** It pushes nothing recent out, even if there is no room. Adding under a key again only replaces its entry. */
     public void add(Key key, AuditEntry entry) {
         add(key, entry, false);
     }
@@ -103,22 +121,23 @@ public record AuditRetention(Store store) {
         Share saved = store.share(name);
         Share share = saved == null ? new Share(new Key(key.timeMillis, 0), 0, 0, FIRST) : saved;
         if (!key.isBefore(share.start)) {
-            Share larger = share.plus(sizeOf(entry));
-            store.setShare(name, isCopy ? trim(name, larger) : larger);
+            long keptFromMillis = isCopy ? Long.MAX_VALUE : key.timeMillis - RECENT.toMillis();
+            store.setShare(name, trim(name, share.plus(sizeOf(entry)), keptFromMillis));
         }
     }
 
     /** A search that meets too many entries of other shares goes on at the next addition. */
-    private Share trim(String name, Share full) {
+    private Share trim(String name, Share full, long keptFromMillis) {
         Share share = full;
         for (int rows = 0; rows < SEARCHED_AT_ONCE && share.bytes > SHARE_BYTES; rows++) {
             Line line = store.firstFrom(share.start);
             if (line == null) {
                 break;
             }
-            share = shareOf(line.entry).equals(name)
-                    ? drop(line, share)
-                    : new Share(line.key.next(), share.bytes, share.dropped, share.note);
+            if (line.key.timeMillis >= keptFromMillis) {
+                return share.from(line.key);
+            }
+            share = shareOf(line.entry).equals(name) ? drop(line, share) : share.from(line.key.next());
         }
         return share;
     }
