@@ -57,6 +57,15 @@ The map's changes wait for nothing, since a revocation must not. A change outliv
 
 **A wrong guess.** A collection of cycles was at first to need the keepers' word that its entry has room. `CycleCollectionTest` showed that a search must work without the map, so it is refused only if the keepers answer.
 
+## Copies that piled up
+
+About one in 300 random runs with `--abandon` hung, or had a seal that read thousands of rows. One host ran 22,000 turns for 3,300 entries, and another got 9,432 copies in one batch.
+A kernel answered for a page once it was in the host's inbox, so nothing slowed the senders. The keepers sent a page again if its answer was late, and also if an entry had been appended to it meanwhile.
+
+The keepers now accept the answer for a page that has only grown at its end. Late answers still cause repeats, which nothing bounds.
+
+A change that was slow enough to be copied as `started` was listed so after its region was lost, though it had been confirmed: that copy hid or replaced the one with the outcome. A copy with an outcome now always wins.
+
 ## Trimming
 
 Entries go after ten years. Each new entry removes at most two, which needs no timer, and a wrong clock cannot empty the log.
@@ -71,7 +80,16 @@ At first that was the only bound, since a limit on size lets a holder erase a de
 | **A share of 16 MiB for each holder and action** | Chosen. A flood of dismissals pushes out only that holder's older dismissals, and a note says how many and until when. |
 
 These too were compared on paper. A holder could still hide which vat they ended by ending 100,000 more. The bound grows with the number of holders, whom only an administrator can add.
-Since 0.6.0 the shares remain, but an action that has no room is refused, and only copies are pushed out. A refusal stops one holder's one action, and a new administrator can always be made.
+Since 0.6.0 the shares remain, but only copies and entries over 90 days old are pushed out, and an action that has no room is refused. A refusal stops one holder's one action, and a new administrator can always be made.
+
+| A way on from a full share | Why not, or why |
+|---|---|
+| Only another holder | It was built first. An application that had ended 100,000 vats was refused for ten years. |
+| Another administrator saves and releases entries | It needs a command and a packet, and any administrator can make that other one. |
+| Never refuse, and drop only by age | A runaway script could fill the disks. |
+| **Entries of a full share go after 90 days, and `end` has 1 GiB for younger ones** | Chosen. It needs no new row. Only an administrator can end vats, and one could always take more room by making holders. |
+
+These were compared on paper. A refused turn saves nothing, so it cannot search for an old entry. A share whose search has not reached the last 90 days therefore has room, and the new entry carries the search on.
 Revocations need no bound of their own, since each follows a creation.
 Entries of earlier releases are in no share, so they need no migration and go only by age.
 
@@ -86,3 +104,9 @@ A share has no index. It remembers how far it has looked for its oldest entry, a
 | `AuditLogTest.aHoldersEntriesOfOneActionAreBoundedInSize` | The bound holds as before, by refusing the newest and not by dropping the oldest. |
 | `KeeperEntriesTest` | Its flood is now of copies, with the same assertions. |
 | `ProgramsAcrossMovesTest.anAutomaticMoveDoesNotMakeEndWait*` | It has two regions, of which one is away, so the end is not confirmed meanwhile. It requires that the end was done in the same time, by its entry, and is confirmed afterwards. |
+| `LostAuditEntriesTest.aHolderWhoseEndsFill*` | It makes the same assertions of `move`, since `end` has a larger bound. `KeeperEntriesTest` checks that bound. |
+
+## Second reading
+
+This is an independent reading, by a model. The first four changed tests above are as strict as their promises allow: the last of them shows a promise that was narrowed, which the changelog now states.
+It found the pile of copies, the wrong outcome and the refusal of ordinary ends that are described above. Recent copies can still be pushed out though their originals may be lost, which is a [suspected bug](suspected-bugs.md).
