@@ -18,20 +18,38 @@ from data that had been gathered for another.
 
 | Option | Verdict |
 |---|---|
-| Count each span's sends, and compare with its children. | A call on a failed promise, a cancelled timer and a call to a client never get a span, so such traces would wait for ever. Not built. |
+| Count each span's sends, and compare with its children. | A call on a failed promise, a cancelled timer and a call to a client never get a span, so such traces would wait for ever. An attempt that is undone has a span too, and would hide a sibling that is still under way. Not built. |
+| Search the queues twice. | A call that is forwarded during each search is missed by both. Not built. |
 | Record a span when a result settles. | Every promise's row would carry a trace, and untraced calls would pay. Not built. |
 | Each span names up to 16 of its promises and steps, and the console asks their kernel. | Chosen. An untraced turn pays one test for null. |
 
 That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it reads only each kernel's first 256 calls. If there are more, its times say "at least".
 
-## What is not looked for
+Those searches show that a trace waits, but cannot show that it has finished: a call can move from a kernel that has yet to be read to one that has been.
+So kernels also count traced calls, as each is sent, and as it is delivered, rejected or answered by a client. They count when that takes effect, and not for attempts.
+A call counts as the random id of the span that sent it. A plain count could be zero by mistake, if a call's turn was not read but its child's was.
+Each loop keeps one sum for each open trace, and gives it with its spans. The console calls a trace finished only if the sums cancel.
+A count that is lost, as when a deposed leader's batch commits later, leaves the sum open, and the time then says "at least".
 
-Neither was built.
+## Where a backlog waits
 
-| What | What it would take |
+A sender hears only of deliveries, so it knows only its backlog's first hop. But each call carries the connection that it counts against.
+`status` and the console now read the first 64 calls of each kind of queue in each kernel, and name the places in which they saw that connection's.
+
+| Option | Verdict |
 |---|---|
-| A dead link on which nothing waits, among [over 12 nodes](bugs/status-misses-a-dead-link.md) | A connection between every two leaders' nodes: about 180,000 for 600 nodes, most of which never talk. |
-| The kernel where a backlog waits | Its sender hears only of deliveries, so the console would search every kernel's queues at each poll. Its column says "First hop". |
+| Tell the sender of each forwarding. | That is a new frame on the path of every forwarded call. Not built. |
+| Read every queue. | It would read 64 MiB or more from an overloaded kernel at each poll. Not built. |
+| Read the start of each kind of queue. | Chosen. One backlog can hide another in the same kernel, so the column says "Calls seen in". |
+
+The sums and the sender are additions to operators' replies, which 0.5.0 skips. No row or frame changed.
+
+## Changed tests
+
+| Was, as an expected failure | Is |
+|---|---|
+| `MisleadingReportsTest.aBacklogNamesTheKernelWhereItsCallsWait` asked the sender's kernel. | The same backlog must be found in the same kernel, by the search that the reports use. |
+| `StalledLinkTest.anIdleDeadLinkIsNamedAmongOverTwelveLeaders` asked plain `status`. | The same link must be named with [`--links`](bugs/status-misses-a-dead-link.md). Without it, `status` must say that it tried none. |
 
 ## A class that stayed broken
 

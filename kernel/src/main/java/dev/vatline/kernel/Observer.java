@@ -35,6 +35,12 @@ public interface Observer {
 
     default void turnEnded(Delivery delivery, Outcome outcome) {}
 
+    /**
+     * So many calls with this context have been sent, or if negative, have ended here or gone on under another. Unlike a turn's
+     * attempts, each is told of once, as it takes effect.
+     */
+    default void callsUnderWay(Trace trace, int change) {}
+
     /** A connection of this vat or session has passed a cap, so its sends on it are refused. */
     default void connectionCut(String vat) {}
 

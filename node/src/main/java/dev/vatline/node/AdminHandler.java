@@ -25,12 +25,14 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.Denials;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.replica.ReplicaHost;
+import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.VatLog;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -85,11 +87,15 @@ record AdminHandler(
             case AdminRequest.ReadCharter _ ->
                 withKeeper(reply, keeper -> keeper.confirm(charter -> reply.accept(new AdminReply.Chartered(charter))));
             case AdminRequest.ListTraces _ ->
-                spans(request, tracer -> tracer.requests(AdminReply.Spans.MAX_REQUESTS), reply);
+                spans(request, List.of(), tracer -> tracer.requests(AdminReply.Spans.MAX_REQUESTS), reply);
             case AdminRequest.ReadTrace read ->
-                spans(request, tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE), reply);
+                spans(
+                        request,
+                        List.of(read.trace()),
+                        tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE),
+                        reply);
             case AdminRequest.OutlineTraces outline ->
-                spans(request, tracer -> tracer.outlines(outline.traces()), reply);
+                spans(request, outline.traces(), tracer -> tracer.outlines(outline.traces()), reply);
             case AdminRequest.ReadLogs(LogFilter filter) -> reply.accept(filter.read(vatLog));
             case AdminRequest.Sample _ -> {
                 shards.tell(shard -> shard.tracer.sampleNext(SAMPLED_REQUESTS));
@@ -121,7 +127,11 @@ record AdminHandler(
         return true;
     }
 
-    private void spans(AdminRequest request, Function<Tracer, List<TraceSpan>> find, Consumer<AdminReply> reply) {
+    private void spans(
+            AdminRequest request,
+            List<TraceId> traces,
+            Function<Tracer, List<TraceSpan>> find,
+            Consumer<AdminReply> reply) {
         int node = self.id();
         if (node == ClusterMap.NOBODY) {
             reply.accept(NOT_A_MEMBER);
@@ -130,7 +140,8 @@ record AdminHandler(
         shards.<AdminReply>ask(
                 (shard, done) -> done.accept(new AdminReply.Spans(
                         find.apply(shard.tracer),
-                        List.of(new AdminReply.Spans.Memory(node, shard.tracer.wholeSinceMicros())))),
+                        List.of(new AdminReply.Spans.Memory(node, shard.tracer.wholeSinceMicros())),
+                        Optional.of(shard.tracer.balancesOf(traces)))),
                 parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
 

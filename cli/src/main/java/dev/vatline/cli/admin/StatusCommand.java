@@ -10,6 +10,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.BacklogSites;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
@@ -226,7 +227,7 @@ public final class StatusCommand implements Callable<Integer> {
         }
     }
 
-    private static void printSlowed(Status status, int most) {
+    private void printSlowed(Status status, int most) {
         List<Backlog> slowed = status.nodes.stream()
                 .map(NodeRow::report)
                 .filter(Objects::nonNull)
@@ -235,15 +236,20 @@ public final class StatusCommand implements Callable<Integer> {
                 .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
                 .limit(most)
                 .toList();
-        Columns columns = new Columns("OVERLOADED SOURCE", "TO KERNEL", "UNDELIVERED", "STATE");
+        if (slowed.isEmpty()) {
+            return;
+        }
+        BacklogSites sites = BacklogSites.skim(operator.probe());
+        Columns columns = new Columns("OVERLOADED SOURCE", "FIRST HOP", "CALLS SEEN IN", "UNDELIVERED", "STATE");
         for (Backlog backlog : slowed) {
             columns.add(
                     backlog.source(),
-                    backlog.kernel() == Backlog.ALL_KERNELS ? "all" : backlog.kernel(),
+                    backlog.kernel() == Backlog.ALL_KERNELS ? "any kernel" : "kernel " + backlog.kernel(),
+                    String.join(", ", sites.of(backlog)),
                     Words.size(backlog.undeliveredBytes()),
                     backlog.isCut() ? "cut" : "paced");
         }
-        System.out.print(slowed.isEmpty() ? "" : System.lineSeparator() + columns);
+        System.out.print(System.lineSeparator() + columns);
     }
 
     private static void add(KernelRow kernel, Columns columns) {

@@ -11,6 +11,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
 import dev.vatline.gateway.console.Overview;
+import dev.vatline.node.diagnosis.BacklogSites;
 import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.inject.Conditions;
 import io.opentelemetry.proto.common.v1.KeyValue;
@@ -145,9 +146,9 @@ class ConsoleIT {
                 Path.of("target/made-up-cluster.json"),
                 new JsonMapper()
                         .writeValueAsString(List.of(
-                                Overview.of(MadeUpCluster.after(10)),
-                                Overview.of(MadeUpCluster.after(12)),
-                                Overview.of(MadeUpCluster.withoutAsia(14)))));
+                                Overview.of(MadeUpCluster.after(10), BacklogSites.NONE),
+                                Overview.of(MadeUpCluster.after(12), BacklogSites.NONE),
+                                Overview.of(MadeUpCluster.withoutAsia(14), BacklogSites.NONE))));
         Scripts.runWithBrowser(cluster, "console/page.test.js");
     }
 

@@ -28,9 +28,11 @@ public final class Console {
             + " img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
     private final Shared<AdminReply> status;
+    private final BacklogWatch backlogs;
 
     private Console(Node node) {
         status = new Shared<>(FRESHNESS, reply -> node.administer(new AdminRequest.Status(), reply));
+        backlogs = new BacklogWatch(node);
     }
 
     public static void addRoutes(WebRoutes routes, Node node) {
@@ -69,6 +71,7 @@ public final class Console {
 
     private CompletionStage<HttpReply> overview(Request request) {
         return status.get(request.loop())
-                .thenApply(reply -> Answers.json(Overview.of(Answers.expect(AdminReply.Reports.class, reply))));
+                .thenApply(reply -> Answers.expect(AdminReply.Reports.class, reply))
+                .thenApply(reports -> Answers.json(Overview.of(reports, backlogs.latest(reports))));
     }
 }

@@ -7,6 +7,7 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.BacklogSites;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
@@ -65,9 +66,9 @@ public record Overview(
             String console) {}
 
     /** One connection's backlog. */
-    public record Queued(String source, String node, String target, long bytes, String state) {}
+    public record Queued(String source, String node, String target, List<String> sites, long bytes, String state) {}
 
-    public static Overview of(AdminReply.Reports reports) {
+    public static Overview of(AdminReply.Reports reports, BacklogSites sites) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
         List<String> problems = Stream.concat(health.waitingWork().stream(), health.problems().stream())
@@ -85,7 +86,7 @@ public record Overview(
                         .map(node -> row(node, health))
                         .toList(),
                 reports.nodes().stream()
-                        .flatMap(node -> node.backlogs().stream().map(backlog -> queued(map, node, backlog)))
+                        .flatMap(node -> node.backlogs().stream().map(backlog -> queued(map, node, backlog, sites)))
                         .sorted(Comparator.comparingLong(Queued::bytes).reversed())
                         .limit(MAX_LISTED)
                         .toList(),
@@ -149,11 +150,12 @@ public record Overview(
                 port == 0 ? "" : new Address(node.address().host(), port).toString());
     }
 
-    private static Queued queued(ClusterMap map, NodeReport node, Backlog backlog) {
+    private static Queued queued(ClusterMap map, NodeReport node, Backlog backlog, BacklogSites sites) {
         return new Queued(
                 backlog.source(),
                 map.node(node.node()).name(),
                 backlog.kernel() == Backlog.ALL_KERNELS ? "any kernel" : Charter.show(backlog.kernel()),
+                sites.of(backlog),
                 backlog.undeliveredBytes(),
                 backlog.isCut() ? "cut" : backlog.isPaced() ? "paced" : "");
     }

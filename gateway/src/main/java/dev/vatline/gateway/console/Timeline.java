@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  *
  * @param path the steps that led to the last commit, in order
  * @param floorMicros when each of those would start if only the network took time. Empty if that is not known.
- * @param partial whether spans are known to be missing
+ * @param partial whether spans are missing, or a call is not known to have ended
  * @param unheard the nodes that may have had spans, but are silent, or have restarted or dropped spans since
  */
 record Timeline(
@@ -49,7 +49,7 @@ record Timeline(
     record Leg(int from, int to) {}
 
     /** It takes one or more spans, in the order of their starts. */
-    static Timeline of(List<TraceSpan> spans, ClusterMap map, List<String> unheard) {
+    static Timeline of(List<TraceSpan> spans, ClusterMap map, List<String> unheard, boolean hasEveryDelivery) {
         Map<Long, Integer> indexes = new HashMap<>();
         IntStream.range(0, spans.size())
                 .forEach(index -> indexes.put(spans.get(index).id(), index));
@@ -80,7 +80,7 @@ record Timeline(
                 steps,
                 path(steps),
                 List.of(),
-                hasOrphan || spans.size() >= AdminReply.Spans.MAX_OF_TRACE,
+                !hasEveryDelivery || hasOrphan || spans.size() >= AdminReply.Spans.MAX_OF_TRACE,
                 unheard);
     }
 

@@ -71,7 +71,9 @@ final class Traces {
                     && !UnfinishedTraces.among(probe(), before.spans()).isEmpty();
             // The spans are read again, since a wait that has ended meanwhile has added some.
             AdminReply.Spans after = read(id);
-            boolean isWaiting = isUnfinished || !after.spans().equals(before.spans());
+            boolean isWaiting = isUnfinished
+                    || !after.spans().equals(before.spans())
+                    || !after.balances().equals(before.balances());
             return Answers.json(new Drawn(withFloor(timeline(after)), isWaiting));
         });
     }
@@ -93,7 +95,7 @@ final class Traces {
     /** Gives the latest requests' spans, and then their traces' outlines. */
     private void readOutlines(Consumer<AdminReply> then) {
         node.administer(new AdminRequest.ListTraces(), reply -> {
-            if (!(reply instanceof AdminReply.Spans(List<TraceSpan> requests, var _)) || requests.isEmpty()) {
+            if (!(reply instanceof AdminReply.Spans(List<TraceSpan> requests, var _, var _)) || requests.isEmpty()) {
                 then.accept(reply);
                 return;
             }
@@ -101,11 +103,12 @@ final class Traces {
                     new AdminRequest.OutlineTraces(
                             requests.stream().map(TraceSpan::trace).toList()),
                     more -> then.accept(
-                            more instanceof AdminReply.Spans(List<TraceSpan> outlined, var memories)
+                            more instanceof AdminReply.Spans(List<TraceSpan> outlined, var memories, var balances)
                                     ? new AdminReply.Spans(
                                             Stream.concat(requests.stream(), outlined.stream())
                                                     .toList(),
-                                            memories)
+                                            memories,
+                                            balances)
                                     : more));
         });
     }
@@ -123,7 +126,9 @@ final class Traces {
                 call.method(),
                 request.startMicros() / 1_000,
                 endMicros - request.startMicros(),
-                unfinished.isWhole() && unheard(all, request.startMicros()).isEmpty(),
+                unfinished.isWhole()
+                        && all.hasEveryDelivery(request.trace())
+                        && unheard(all, request.startMicros()).isEmpty(),
                 unfinished.waiting().contains(request.trace()));
     }
 
@@ -136,7 +141,10 @@ final class Traces {
                     "No node has a span of that trace. It was not sampled, newer spans have replaced it, or its nodes are down.");
         }
         return Timeline.of(
-                spans, node.charter().map(), unheard(reply, spans.getFirst().startMicros()));
+                spans,
+                node.charter().map(),
+                unheard(reply, spans.getFirst().startMicros()),
+                reply.hasEveryDelivery(spans.getFirst().trace()));
     }
 
     private List<String> unheard(AdminReply.Spans reply, long startMicros) {

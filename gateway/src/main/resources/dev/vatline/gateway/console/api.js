@@ -15,7 +15,7 @@
  * @property {Vitals | null} vitals
  * @property {Record<string, number>} tables
  */
-/** @typedef {{source: string, node: string, target: string, bytes: number, state: string}} Backlog */
+/** @typedef {{source: string, node: string, target: string, sites: string[], bytes: number, state: string}} Backlog */
 /** @typedef {{name: string, kernel: number, node: string, callsPerSecond: number, cores: number}} Busy */
 /** @typedef {{name: string, node: string, waiting: number, callsPerSecond: number}} Behind */
 /** @typedef {{atMillis: number, what: string, from: string, to: string, reason: string}} Moved */

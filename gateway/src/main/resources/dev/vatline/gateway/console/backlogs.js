@@ -26,6 +26,7 @@ export function showBacklogs(overview) {
       { title: "From", value: (backlog) => backlog.source || "a vat that has moved or ended" },
       { title: "On", value: (backlog) => backlog.node },
       { title: "First hop", value: (backlog) => backlog.target },
+      { title: "Calls seen in", value: (backlog) => backlog.sites.join(", ") },
       { title: "Undelivered", value: (backlog) => backlog.bytes, format: bytes },
       {
         title: "State",

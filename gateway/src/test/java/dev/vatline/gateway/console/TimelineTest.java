@@ -33,7 +33,8 @@ class TimelineTest {
                         span(4, 2, TraceSpan.Kind.CALL, 2, 50),
                         span(5, 2, TraceSpan.Kind.CONTINUATION, 1, 90, 104L)),
                 MAP,
-                List.of());
+                List.of(),
+                true);
 
         assertThat(timeline.path()).containsExactly(0, 1, 3, 4);
         assertThat(timeline.partial()).isFalse();
@@ -47,7 +48,10 @@ class TimelineTest {
     @Test
     void aTraceWhoseStartIsGoneSaysSo() {
         Timeline timeline = Timeline.of(
-                List.of(span(7, 6, TraceSpan.Kind.CALL, 1, 0), span(8, 7, TraceSpan.Kind.CALL, 1, 2)), MAP, List.of());
+                List.of(span(7, 6, TraceSpan.Kind.CALL, 1, 0), span(8, 7, TraceSpan.Kind.CALL, 1, 2)),
+                MAP,
+                List.of(),
+                true);
 
         assertThat(timeline.partial()).isTrue();
         assertThat(timeline.withFloor(Map.of()).floorMicros()).containsExactly(0L, 0L);
@@ -61,7 +65,7 @@ class TimelineTest {
                 span(3, 1, TraceSpan.Kind.CALL, 2, 20),
                 span(4, 1, TraceSpan.Kind.CALL, 3, 30, 102L));
 
-        assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1, 3);
+        assertThat(Timeline.of(spans, MAP, List.of(), true).path()).containsExactly(0, 1, 3);
     }
 
     @Test
@@ -71,7 +75,7 @@ class TimelineTest {
                 committedAfter(300_000, span(2, 1, TraceSpan.Kind.CALL, 1, 193)),
                 committedAfter(80_000, span(3, 2, TraceSpan.Kind.CALL, 2, 351)));
 
-        Timeline timeline = Timeline.of(spans, MAP, List.of());
+        Timeline timeline = Timeline.of(spans, MAP, List.of(), true);
 
         assertThat(timeline.steps().get(timeline.path().getLast()).endMicros()).isEqualTo(493_000);
     }
@@ -82,7 +86,7 @@ class TimelineTest {
                 committedAfter(5_000, span(1, 0, TraceSpan.Kind.REQUEST, 0, 0)),
                 committedAfter(3_999, span(2, 1, TraceSpan.Kind.CALL, 0, 1)));
 
-        assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1);
+        assertThat(Timeline.of(spans, MAP, List.of(), true).path()).containsExactly(0, 1);
     }
 
     private static TraceSpan committedAfter(long micros, TraceSpan span) {

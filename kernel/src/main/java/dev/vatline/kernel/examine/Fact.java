@@ -92,6 +92,7 @@ public sealed interface Fact {
      * @param seam the seam that it must reach before a splice can pass
      * @param messages the start of each message of a chain
      * @param trace the two halves of a traced call's trace id, in exclusive or
+     * @param sender the connection that a call counts against
      */
     record Resting(
             Space space,
@@ -106,7 +107,8 @@ public sealed interface Fact {
             long sizeBytes,
             long[] references,
             Obstacle obstacle,
-            Optional<Long> trace)
+            Optional<Long> trace,
+            Optional<Sender> sender)
             implements Fact {
         public enum Kind {
             CALL,
@@ -132,6 +134,9 @@ public sealed interface Fact {
                     || (!Names.isPromise(name) && Via.contains(references, name));
         }
     }
+
+    /** A vat, and the kernel that it sent to. For a client's session, that is a number that no kernel has. */
+    record Sender(long vat, int connection) {}
 
     /** The position or the seam that a frame is parked for, or the client's object that is not yet published again. */
     record Obstacle(long subject, boolean isSeam, long sinceMillis) {

@@ -83,7 +83,9 @@ public final class Frames {
                             .mapToLong(Copy::name)
                             .toArray(),
                     obstacle,
-                    Optional.ofNullable(call.context().trace()).map(trace -> trace.traceHigh() ^ trace.traceLow()));
+                    Optional.ofNullable(call.context().trace()).map(trace -> trace.traceHigh() ^ trace.traceLow()),
+                    Optional.ofNullable(call.context().charge())
+                            .map(charge -> new Fact.Sender(charge.vat(), charge.connection())));
         }
 
         Fact.Resting bare(Kind kind) {
@@ -104,6 +106,7 @@ public final class Frames {
                     0,
                     references.toArray(),
                     obstacle,
+                    Optional.empty(),
                     Optional.empty());
         }
     }

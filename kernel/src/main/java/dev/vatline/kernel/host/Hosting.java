@@ -179,6 +179,7 @@ public final class Hosting {
         turns.observer = observer;
         requests.observer = observer;
         protocol.connections.observer = observer;
+        protocol.traced.observer = observer;
     }
 
     public void audit(List<Object> entry, boolean isCopy) {

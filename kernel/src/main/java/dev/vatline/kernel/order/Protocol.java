@@ -36,6 +36,7 @@ public final class Protocol {
     public final Adoption adoption;
     public final Retirement retirement;
     public final Places places;
+    public final TracedCalls traced = new TracedCalls();
     public final Replies replies;
     public final Connections connections;
     public final Forwarding forwarding;
@@ -87,7 +88,7 @@ public final class Protocol {
                 store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen, spareWatches);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(
-                store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, failures);
+                store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, traced, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
                 store,

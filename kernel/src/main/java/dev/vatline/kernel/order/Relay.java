@@ -72,6 +72,7 @@ public record Relay(
             replies.credit(draft.context.charge());
             return Position.NONE;
         }
+        replies.traced().sent(draft.context, steps);
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
         store.noteBytes(Pruning.excessBytes(draft.via));
@@ -103,6 +104,7 @@ public record Relay(
 
     /** Relays a call to another kernel for the same object, and returns the position that it took. */
     long sendOn(Call call, int kernel, long[] after, Function<Carrier, Steps> steps, UnaryOperator<Frame> wrapping) {
+        replies.traced().taken(call);
         Handle way = new Handle(call.target(), kernel, after, 0);
         relay(
                 new Draft(
@@ -122,6 +124,7 @@ public record Relay(
 
     /** Relays a call that has come to a resolved place. */
     void forward(Draft draft, Call call, Place passed) {
+        replies.traced().taken(call);
         relayInConvoy(draft, call.reply(), false, convoys.behind(passed, draft.through, call));
     }
 

@@ -35,6 +35,7 @@ public record Replies(
         Transit transit,
         Packing packing,
         Places places,
+        TracedCalls traced,
         Supplier<FailureList> failures) {
     /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
@@ -52,6 +53,7 @@ public record Replies(
 
     /** Ends a call that will never be delivered. */
     public void reject(Call call, Outcome.Failure cause) {
+        traced.taken(call);
         transit.discard(call.steps());
         credit(call.context().charge());
         Export target = Names.isPromise(call.target()) ? null : exports.find(call.target());

@@ -75,6 +75,9 @@ public final class OpenCalls {
 
     /** @param firstId the id of a retried call's first attempt */
     void add(Session session, Call call, @Nullable CallId firstId) {
+        if (firstId != null) {
+            protocol.traced.sent(call.context(), call.steps());
+        }
         long id = nextId(session);
         // The id that its sender saved outlasts a restore.
         CallId known = firstId == null ? call.context().id() : firstId;
@@ -165,6 +168,7 @@ public final class OpenCalls {
         if (call.steps().rest() == null) {
             protocol.replies.credit(call.context().charge());
         }
+        protocol.traced.taken(call);
         Trace trace = call.context().trace();
         if (!(outcome instanceof Outcome.Failure failure
                 && failures.failAndKeep(vats.edit(session.id), call, row.callId, failure, trace))) {

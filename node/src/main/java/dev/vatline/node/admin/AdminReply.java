@@ -11,6 +11,8 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.peer.Records;
+import dev.vatline.node.telemetry.Balance;
+import dev.vatline.node.telemetry.TraceId;
 import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -101,13 +103,24 @@ public sealed interface AdminReply {
 
     record Chartered(Charter charter) implements AdminReply {}
 
-    /** Spans, in the order of their starts. */
-    record Spans(List<TraceSpan> spans, List<Memory> memories) implements AdminReply {
+    /**
+     * Spans, in the order of their starts.
+     *
+     * @param balances of the traces that were asked for, those that are not zero. Empty if a node of 0.5.0 answered.
+     */
+    record Spans(List<TraceSpan> spans, List<Memory> memories, Optional<List<Balance>> balances) implements AdminReply {
         public static final int MAX_OF_TRACE = 1_000;
         public static final int MAX_REQUESTS = 50;
 
         /** A node that answered has every span that started after this time. */
         public record Memory(int node, long wholeSinceMicros) {}
+
+        /** Whether each call that these nodes know a trace to have sent is known to have ended. */
+        public boolean hasEveryDelivery(TraceId trace) {
+            return balances.filter(
+                            open -> open.stream().noneMatch(each -> each.trace().equals(trace)))
+                    .isPresent();
+        }
 
         /** The nodes that may have had spans of a trace which started then, and did not give them. */
         public List<ClusterMap.Member> unheard(ClusterMap map, long startMicros) {
@@ -122,12 +135,16 @@ public sealed interface AdminReply {
 
         /** The start of a trace, some outlines, or the newest requests, out of what several loops or nodes have. */
         public static Spans merge(AdminRequest request, List<? extends AdminReply> parts) {
-            List<TraceSpan> all = parts.stream()
-                    .flatMap(part -> part instanceof Spans some ? some.spans.stream() : Stream.empty())
+            List<Spans> answers = parts.stream()
+                    .filter(Spans.class::isInstance)
+                    .map(Spans.class::cast)
+                    .toList();
+            List<TraceSpan> all = answers.stream()
+                    .flatMap(some -> some.spans.stream())
                     .sorted(Comparator.comparingLong(TraceSpan::startMicros))
                     .toList();
-            Map<Integer, Long> wholeSince = parts.stream()
-                    .flatMap(part -> part instanceof Spans some ? some.memories.stream() : Stream.empty())
+            Map<Integer, Long> wholeSince = answers.stream()
+                    .flatMap(some -> some.memories.stream())
                     .collect(Collectors.toMap(Memory::node, Memory::wholeSinceMicros, Math::max, TreeMap::new));
             return new Spans(
                     switch (request) {
@@ -137,7 +154,11 @@ public sealed interface AdminReply {
                     },
                     wholeSince.entrySet().stream()
                             .map(node -> new Memory(node.getKey(), node.getValue()))
-                            .toList());
+                            .toList(),
+                    answers.stream().allMatch(some -> some.balances.isPresent())
+                            ? Optional.of(Balance.open(
+                                    answers.stream().flatMap(some -> some.balances.orElseThrow().stream())))
+                            : Optional.empty());
         }
     }
 

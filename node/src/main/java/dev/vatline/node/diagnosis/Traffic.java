@@ -69,7 +69,10 @@ record Traffic(Probe probe, Locator locator, Trail trail) {
                             + (flow.isCut() ? ", which is cut until it drains" : "");
                     trail.add(flow.isCut() ? Wait.Kind.CUT : Wait.Kind.BACKLOG, kernel, vat, null, text, () -> {
                         if (!isSession && flow.connection() != kernel) {
-                            link(kernel, flow.connection(), "what is not queued there is on");
+                            link(
+                                    kernel,
+                                    flow.connection(),
+                                    "what is not queued there, or wherever it was forwarded, is on");
                         }
                     });
                 });

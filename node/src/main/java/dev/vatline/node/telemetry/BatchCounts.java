@@ -50,6 +50,7 @@ final class BatchCounts {
     }
 
     final List<Draft> drafts = new ArrayList<>();
+    final List<Balance> balances = new ArrayList<>();
     final List<TurnSampler.Sample> samples = new ArrayList<>();
     int turns;
     int failedTurns;

@@ -5,7 +5,10 @@ import dev.vatline.wire.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -19,6 +22,10 @@ public final class Tracer {
     private final Loop loop;
     private final SplittableRandom random;
     private final Deque<TraceSpan> latest = new ArrayDeque<>();
+
+    /** The {@link Balance}s that are not zero. One is dropped only when as many traces have followed it as spans are kept. */
+    private final SequencedMap<TraceId, Long> sums = new LinkedHashMap<>();
+
     private Consumer<TraceSpan> exporter = _ -> {};
     private int oneIn;
     private int wanted;
@@ -63,6 +70,10 @@ public final class Tracer {
     public List<TraceSpan> outlines(List<TraceId> traces) {
         Set<TraceId> wanted = new HashSet<>(traces);
         return TraceSpan.outlines(latest.stream().filter(span -> wanted.contains(span.trace())));
+    }
+
+    public List<Balance> balancesOf(List<TraceId> traces) {
+        return Balance.open(traces.stream().distinct().map(trace -> new Balance(trace, sums.getOrDefault(trace, 0L))));
     }
 
     /** Newest first. */
@@ -112,6 +123,16 @@ public final class Tracer {
         latest.addLast(span);
         recorded++;
         exporter.accept(span);
+    }
+
+    void add(Balance change) {
+        long sum = Objects.requireNonNullElse(sums.remove(change.trace()), 0L) + change.sum();
+        if (sum != 0) {
+            sums.put(change.trace(), sum);
+        }
+        if (sums.size() > KEPT_SPANS) {
+            sums.pollFirstEntry();
+        }
     }
 
     long recorded() {

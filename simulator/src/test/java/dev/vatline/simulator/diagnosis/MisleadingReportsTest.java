@@ -7,6 +7,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.BacklogSites;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.UnfinishedTraces;
 import dev.vatline.node.telemetry.TraceId;
@@ -21,7 +22,6 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the tools say about where something waits. */
 class MisleadingReportsTest {
@@ -79,7 +79,6 @@ class MisleadingReportsTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void aBacklogNamesTheKernelWhereItsCallsWait() {
         Desk near = office.ann.dam();
         var _ = office.bob.flood(near, 500);
@@ -87,7 +86,32 @@ class MisleadingReportsTest {
         office.ann.open(office.carol.dam());
         office.pause();
 
-        assertThat(world.kernel(1).backlogs(1).getFirst().kernel()).isEqualTo(2);
+        assertThat(sitesOfBacklogIn(1)).containsExactly("kernel 2");
+    }
+
+    @Test
+    void aBacklogNamesTheDeadLinkOnWhichItsForwardedCallsWait() {
+        var _ = office.bob.flood(office.ann.dam(), 500);
+        office.pause();
+        var _ = office.part(0, 2);
+        office.ann.open(office.carol);
+        office.pause();
+
+        assertThat(sitesOfBacklogIn(1)).contains("link 0 to 2");
+    }
+
+    @Test
+    void aClientsBacklogNamesTheKernelWhereItsCallsWait() {
+        Desk dam = office.carol.dam();
+        IntStream.range(0, 500).forEach(_ -> dam.take(new byte[4096]));
+        office.pause();
+
+        assertThat(sitesOfBacklogIn(0)).containsExactly("kernel 2");
+    }
+
+    private List<String> sitesOfBacklogIn(int kernel) {
+        return BacklogSites.skim(office.probe())
+                .of(world.kernel(kernel).backlogs(1).getFirst());
     }
 
     @Test
