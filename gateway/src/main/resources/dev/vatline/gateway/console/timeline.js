@@ -64,7 +64,7 @@ export function drawTimeline(timeline, isWaiting) {
     ...(timeline.unheard.length > 0
       ? [note(unheardOf(timeline.unheard))]
       : timeline.partial
-        ? [note("This may be only a part: the trace is too long, its start is gone, or a call is not known to have ended.")]
+        ? [note("This may be only a part: it is too long, its start is gone, or a call may not have ended.")]
         : []),
     ...(Number.isNaN(floor) ? [] : [note("The floor is that of the network as it is now.")]),
     html("div", { class: "wide" }, picture),

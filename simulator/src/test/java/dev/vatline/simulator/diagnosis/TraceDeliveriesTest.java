@@ -69,6 +69,15 @@ class TraceDeliveriesTest {
     }
 
     @Test
+    void aClientsLongChainOnALookupFinishes() {
+        trace(() -> {
+            var _ = office.client.together(() ->
+                    office.client.lookup("bob", Desk.class).self().self().self().chain(office.carol));
+        });
+        assertFinished(true);
+    }
+
+    @Test
     void callsThatAreRejectedWithNoSpanFinishTheirTrace() {
         Desk dam = office.ann.dam();
         trace(() -> {
