@@ -23,13 +23,14 @@ from data that had been gathered for another.
 | Record a span when a result settles. | Every promise's row would carry a trace, and untraced calls would pay. Not built. |
 | Each span names up to 16 of its promises and steps, and the console asks their kernel. | Chosen. An untraced turn pays one test for null. |
 
-That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it reads only each kernel's first 256 calls. If there are more, its times say "at least".
+That misses a call whose result nobody holds. So for a trace that is drawn, every kernel's queues are then searched, as `why` does. The list of traces is polled, and would read a whole backlog each time, so it reads only each kernel's first 256 calls.
 
 Those searches show that a trace waits, but cannot show that it has finished: a call can move from a kernel that has yet to be read to one that has been.
-So kernels also count traced calls, as each is sent, and as it is delivered, rejected or answered by a client. They count when that takes effect, and not for attempts.
+So kernels also count traced calls, as each is sent, and as it is delivered, rejected or answered by a client. A saved step counts as a call too. They count when that takes effect, and not for attempts.
 A call counts as the random id of the span that sent it. A plain count could be zero by mistake, if a call's turn was not read but its child's was.
 Each loop keeps one sum for each open trace, and gives it with its spans. The console calls a trace finished only if the sums cancel.
 A count that is lost, as when a deposed leader's batch commits later, leaves the sum open, and the time then says "at least".
+The list used to say that whenever a kernel had over 256 frames at rest, as a few busy clients could cause. It now goes by the sums alone.
 
 ## Where a backlog waits
 
@@ -46,9 +47,10 @@ The sums and the sender are additions to operators' replies, which 0.5.0 skips. 
 
 ## Changed tests
 
-| Was, as an expected failure | Is |
+| Was | Is |
 |---|---|
 | `MisleadingReportsTest.aBacklogNamesTheKernelWhereItsCallsWait` asked the sender's kernel. | The same backlog must be found in the same kernel, by the search that the reports use. |
+| `MisleadingReportsTest.theListCallsATraceFinishedOnlyIfItHasSeenEveryQueue`, which passed | `TraceDeliveriesTest.aCallBehindABacklog*`: the same backlog hides no call, and no longer casts doubt on a finished trace. |
 | `StalledLinkTest.anIdleDeadLinkIsNamedAmongOverTwelveLeaders` asked plain `status`. | The same link must be named with [`--links`](bugs/status-misses-a-dead-link.md). Without it, `status` must say that it tried none. |
 
 ## A class that stayed broken

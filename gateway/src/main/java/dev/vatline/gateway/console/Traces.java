@@ -49,9 +49,7 @@ final class Traces {
 
     private HttpReply list(AdminReply reply) {
         AdminReply.Spans all = Answers.expect(AdminReply.Spans.class, reply);
-        UnfinishedTraces.Skimmed unfinished = all.spans().isEmpty()
-                ? new UnfinishedTraces.Skimmed(Set.of(), true)
-                : UnfinishedTraces.skim(probe(), all.spans());
+        Set<TraceId> unfinished = all.spans().isEmpty() ? Set.of() : UnfinishedTraces.skim(probe(), all.spans());
         return Answers.json(new Listing(
                 TraceSpan.byTrace(all.spans().stream())
                         .map(spans -> listed(spans, all, unfinished))
@@ -113,7 +111,7 @@ final class Traces {
         });
     }
 
-    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all, UnfinishedTraces.Skimmed unfinished) {
+    private Listed listed(List<TraceSpan> spans, AdminReply.Spans all, Set<TraceId> unfinished) {
         TraceSpan request = spans.getFirst();
         TraceSpan call = spans.stream()
                 .filter(span -> span.kind() != TraceSpan.Kind.REQUEST)
@@ -126,10 +124,9 @@ final class Traces {
                 call.method(),
                 request.startMicros() / 1_000,
                 endMicros - request.startMicros(),
-                unfinished.isWhole()
-                        && all.hasEveryDelivery(request.trace())
+                all.hasEveryDelivery(request.trace())
                         && unheard(all, request.startMicros()).isEmpty(),
-                unfinished.waiting().contains(request.trace()));
+                unfinished.contains(request.trace()));
     }
 
     private Timeline timeline(AdminReply.Spans reply) {

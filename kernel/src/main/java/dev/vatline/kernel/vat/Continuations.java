@@ -10,6 +10,7 @@ import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
+import dev.vatline.kernel.order.TracedCalls;
 import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.order.UnseenResults;
 import dev.vatline.kernel.store.Alarms;
@@ -43,6 +44,7 @@ public final class Continuations {
     private final Transit transit;
     private final UnseenResults unseen;
     private final Connections connections;
+    private final TracedCalls traced;
     private final Table<Continuation> continuations;
     private final StepCounts sharedHolds;
     private final Rosters<Entry.Waiter> waiters;
@@ -57,6 +59,7 @@ public final class Continuations {
         this.transit = protocol.transit;
         this.unseen = protocol.unseen;
         this.connections = protocol.connections;
+        this.traced = protocol.traced;
         sharedHolds = new StepCounts(store);
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         cutWaits = new CutWaits(continuations, connections, sending, vats);
@@ -114,6 +117,7 @@ public final class Continuations {
         continuation.sinceMillis = homes.timeOf(vat, store.timeMillis());
         continuations.add(vat, id, continuation);
         followCall(vat, id, continuation, 1);
+        traced.count(continuation.trace, 1);
         continuation.sharesHold = sharedHolds.hasRoom(vat, continuation.object);
         if (!continuation.sharesHold || sharedHolds.add(vat, continuation.object, 1) == 1) {
             exports.hold(continuation.object, 1);
@@ -210,6 +214,7 @@ public final class Continuations {
             return drop(vat, id);
         }
         letGo(vat, id, join);
+        traced.count(join.trace, -1);
         Value mentions = Value.EMPTY.withReferences(join.message.references());
         Continuation rest = new Continuation(Names.NONE, mentions, join.promises, Act.Await.NEVER, null, false);
         rest.isCancelled = true;
@@ -254,6 +259,7 @@ public final class Continuations {
         clists.unmention(vat, continuation.promises);
         letGo(vat, id, continuation);
         followCall(vat, id, continuation, -1);
+        traced.count(continuation.trace, -1);
         return continuation;
     }
 

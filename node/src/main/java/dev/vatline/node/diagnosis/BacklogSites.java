@@ -35,7 +35,7 @@ public final class BacklogSites {
         Map<Fact.Sender, Set<String>> seen = new HashMap<>();
         Map<Fact.Sender, Long> bytes = new HashMap<>();
         for (Range queues : Locator.FRAMES) {
-            var _ = probe.skim(Query.of(queues).atMost(SKIMMED_CALLS), (kernel, fact) -> {
+            probe.skim(Query.of(queues).atMost(SKIMMED_CALLS), (kernel, fact) -> {
                 if (fact instanceof Fact.Resting call) {
                     call.sender().ifPresent(sender -> {
                         seen.computeIfAbsent(sender, _ -> new TreeSet<>()).add(show(kernel, call));

@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -274,24 +273,19 @@ public final class Probe {
         return facts.isEmpty() && rowsRead >= lastRow ? Optional.empty() : Optional.of(facts);
     }
 
-    /** One page from every kernel, side by side. Returns whether that was all that they have. */
-    boolean skim(Query query, BiConsumer<Integer, Fact> action) {
-        Set<Integer> unread = new HashSet<>(kernels());
+    /** One page from every kernel, side by side. */
+    void skim(Query query, BiConsumer<Integer, Fact> action) {
         QuestionQueue queue = queue(AT_ONCE);
         for (int kernel : kernels()) {
             if (health.lead(kernel) != null && !isSilent(kernel)) {
                 queue.add(() -> askLater(kernel, new AdminRequest.Examine(kernel, query)), reply -> {
                     if (reply instanceof AdminReply.Examined examined) {
                         examined.page().facts().forEach(fact -> action.accept(kernel, fact));
-                        if (examined.page().rest().isEmpty()) {
-                            unread.remove(kernel);
-                        }
                     }
                 });
             }
         }
         queue.run();
-        return unread.isEmpty();
     }
 
     /** The best of all kernels by a ranking sieve. Each kernel ranks its own rows, so few cross the network. */

@@ -16,22 +16,19 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds the traces that still wait. Spans show only what has run, so their kernels are asked what became of the rest. */
+/** Finds traces that still wait. It can miss one, so only their balances show that the others have finished. Spans show only what has run, so their kernels are asked what became of the rest. */
 public final class UnfinishedTraces {
     private static final int SKIMMED_CALLS = 256;
-
-    /** The traces that were seen to wait, and whether the others are known to be finished. */
-    public record Skimmed(Set<TraceId> waiting, boolean isWhole) {}
 
     private UnfinishedTraces() {}
 
     /** Reads only the start of each kernel's queues, which is cheap enough for a list that is polled. */
-    public static Skimmed skim(Probe probe, List<TraceSpan> spans) {
+    public static Set<TraceId> skim(Probe probe, List<TraceSpan> spans) {
         Set<TraceId> unfinished = bySequels(probe, spans);
         Map<Long, TraceId> byMark = new HashMap<>();
         spans.forEach(span -> byMark.put(markOf(span.trace()), span.trace()));
         Locator locator = new Locator(probe);
-        boolean isWhole = probe.skim(Query.of(Locator.FRAMES).atMost(SKIMMED_CALLS), (kernel, fact) -> {
+        probe.skim(Query.of(Locator.FRAMES).atMost(SKIMMED_CALLS), (kernel, fact) -> {
             if (fact instanceof Fact.Resting call) {
                 call.trace()
                         .map(byMark::get)
@@ -39,7 +36,7 @@ public final class UnfinishedTraces {
                         .ifPresent(unfinished::add);
             }
         });
-        return new Skimmed(unfinished, isWhole);
+        return unfinished;
     }
 
     /** A call whose result nobody holds can rest anywhere, so this may search every kernel's queues for each trace. */

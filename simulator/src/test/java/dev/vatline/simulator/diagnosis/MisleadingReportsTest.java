@@ -35,29 +35,7 @@ class MisleadingReportsTest {
 
     @Test
     void soItIsInTheListOfTraces() {
-        checkAOneWayCallBehindAParkedTurn(
-                (probe, spans) -> UnfinishedTraces.skim(probe, spans).waiting());
-    }
-
-    @Test
-    void theListCallsATraceFinishedOnlyIfItHasSeenEveryQueue() {
-        TraceId trace = new TraceId(1, 2);
-        office.client.traced("00-" + trace + "-00000000000000ab-01", () -> {
-            office.bob.tell(office.carol, 5);
-            return office.bob;
-        });
-        office.pause();
-        var spans = office.ask(new AdminRequest.ReadTrace(trace))
-                .expect(AdminReply.Spans.class)
-                .spans();
-        assertThat(UnfinishedTraces.skim(office.probe(), spans))
-                .isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), true));
-
-        var _ = office.bob.flood(office.ann.dam(), 500);
-        office.pause();
-
-        assertThat(UnfinishedTraces.skim(office.probe(), spans))
-                .isEqualTo(new UnfinishedTraces.Skimmed(Set.of(), false));
+        checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::skim);
     }
 
     private void checkAOneWayCallBehindAParkedTurn(BiFunction<Probe, List<TraceSpan>, Set<TraceId>> search) {

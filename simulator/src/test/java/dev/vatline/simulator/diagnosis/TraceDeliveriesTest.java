@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +75,31 @@ class TraceDeliveriesTest {
             var _ = office.client.together(() ->
                     office.client.lookup("bob", Desk.class).self().self().self().chain(office.carol));
         });
+        assertFinished(true);
+    }
+
+    @Test
+    void aCallBehindABacklogKeepsOnlyItsOwnTraceOpen() {
+        Desk dam = office.ann.dam();
+        var _ = office.bob.flood(dam, 500);
+        trace(() -> office.bob.tell(office.carol, 5));
+        assertFinished(true);
+
+        trace(() -> office.bob.tell(dam, 5));
+        assertFinished(false);
+    }
+
+    @Test
+    void aTimerKeepsItsTraceOpenThroughAMoveUntilItFires() {
+        trace(() -> {
+            var _ = office.bob.sleep();
+        });
+        assertFinished(false);
+        office.client.await(office.client.frontDesk().move(Move.to("bob", 2, Move.Authority.FORCED)));
+        assertFinished(false);
+
+        office.world.skip(Duration.ofDays(3));
+        office.world.run(Duration.ofMinutes(1));
         assertFinished(true);
     }
 
