@@ -53,12 +53,21 @@ class TraceDeliveriesTest {
     @Test
     void aOneWayCallOnADeadLinkKeepsItsTraceOpenUntilItArrives() {
         var cut = office.part(1, 2);
-        trace(() -> office.bob.tell(office.carol, 5));
+        trace(() -> {
+            var _ = office.bob.flood(office.carol, 1);
+        });
         assertFinished(false);
 
         cut.mend();
         office.pause();
         assertFinished(true);
+    }
+
+    @Test
+    void aFailedCallThatMayBeRetriedKeepsItsTraceOpen() {
+        // She has nothing to answer, so the call throws.
+        trace(() -> office.bob.tell(office.carol, 5));
+        assertFinished(false);
     }
 
     @Test
@@ -82,7 +91,9 @@ class TraceDeliveriesTest {
     void aCallBehindABacklogKeepsOnlyItsOwnTraceOpen() {
         Desk dam = office.ann.dam();
         var _ = office.bob.flood(dam, 500);
-        trace(() -> office.bob.tell(office.carol, 5));
+        trace(() -> {
+            var _ = office.bob.flood(office.carol, 1);
+        });
         assertFinished(true);
 
         trace(() -> office.bob.tell(dam, 5));
