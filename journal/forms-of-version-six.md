@@ -26,7 +26,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 
 | Form | Why 0.5.0 can take it |
 |---|---|
-| New last components of `NodeReport`, `ReplicaReport`, `VersionReport`, `Reports`, `Counted`, `Continuing`, `OverrideGate`, `Accept`, `Raise` and the request `Found` | Each is an `Optional`, which `Records` skips. Where skipping would do harm, the sender refuses first: `nodes accept`, `override` and the raise. |
+| New last components of `NodeReport`, `ReplicaReport`, `VersionReport`, `Reports`, `Counted`, `Continuing`, `Resting`, `Spans`, `OverrideGate`, `Accept`, `Raise` and the request `Found` | Each is an `Optional`, which `Records` skips. Where skipping would do harm, the sender refuses first: `nodes accept`, `override` and the raise. |
 | `Job.lane` and `Job.traceparent` | A worker skips components that it does not know. The saved row is now a `Message`, with the three components that `Job` had. |
 | A call's number in a service, which now follows the clock, and a rest that begins in the future | They are numbers as before. |
 | The pause in an `HttpStatus` failure's details | 0.5.0 does not read them. |
