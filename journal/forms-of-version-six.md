@@ -54,7 +54,10 @@ The tests of saved folders hid that, since they made map 1 in the old way. They 
 |---|---|
 | Keep the token in map 1 if the configuration has its digest | Rejected. Empty machines would again take a token that may have been revoked. |
 | Have the operator run `init` | Rejected. The old token's clients would stop, and `init` refuses that configuration. |
-| **The map's leader makes a map 2 with the token** | Chosen. Empty folders elect no leader, and a map that has had a token always has one, so no revocation is undone. |
+| **The map's leader makes a map 2 with the token** | Chosen. Empty folders elect no leader, and a map that has had a token always has one. |
+
+An independent reading, by a model, found that this could still undo a revocation. A leader on an old folder made map 2 half a second after its election, with a version that outranks every other. It now first hears the nodes that are up, as any planned change does. If its own node has the token, it waits for absent nodes too.
+If only the configuration has the token, it cannot wait for a dead node, which nobody could remove without a token. So folders of the first three releases, put back while every node with a later map is down, bring the first token back. Those nodes see the same as if the map had never changed.
 
 **The kernel's scripted tests ran at version 5,** unless they asked otherwise. That is the mistake that [ending version 4](ending-version-four.md#changed-tests) had just found. They now run at the newest version, and all passed there.
 The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gaps` stopped taking a missing stretch for a skip. Seeds 0 to 5,999 then passed at 6.

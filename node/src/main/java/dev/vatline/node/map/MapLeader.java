@@ -485,10 +485,15 @@ public final class MapLeader {
     /**
      * An earlier release's first map had the first token, and may be stored nowhere. The first map of this release has none, so a
      * cluster that never changed its map gets a second one with that token. Empty folders elect no leader that could do this.
+     * That map would outrank one in which the token is revoked, so it waits for absent nodes too, unless nobody could connect meanwhile.
      */
     private void keepOldFirstToken() {
         String digest = self.oldDigest();
-        if (digest != null && (latest.version() == 1 || latest.tokens().isEmpty())) {
+        if (digest == null || (latest.version() > 1 && !latest.tokens().isEmpty())) {
+            return;
+        }
+        if (self.charter().tokens().isEmpty()
+                || latest.map().members().stream().noneMatch(node -> mayBeAhead(node.id()))) {
             CharterDraft draft = new CharterDraft(latest);
             if (draft.tokens.isEmpty()) {
                 draft.tokens.add(Founding.firstToken(digest));
@@ -499,7 +504,6 @@ public final class MapLeader {
 
     private void plan() {
         timer = loop.schedule(PLAN_NANOS, this::plan);
-        keepOldFirstToken();
         refresh();
         summonAbsent();
         records.commit();
@@ -507,6 +511,7 @@ public final class MapLeader {
         if (leadership.isBacklogged() || !roll.isComplete(latest.map()) || awaitsCopies()) {
             return;
         }
+        keepOldFirstToken();
         if (!pace.takeTurn(latest.map(), loop.steadyMillis()) && settled.isEmpty() && vatMoves.isEmpty()) {
             return;
         }

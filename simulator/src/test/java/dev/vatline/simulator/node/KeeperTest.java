@@ -31,7 +31,7 @@ class KeeperTest implements MapLeader.Outlet {
     private static final Seat OTHER = new Seat(1, "east", List.of(0), List.of());
 
     /** A log in which everything commits at once. */
-    private record Unopposed(Rows rows) implements Leadership {
+    record Unopposed(Rows rows) implements Leadership {
         @Override
         public void commit(Runnable then) {
             then.run();
