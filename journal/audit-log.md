@@ -62,7 +62,8 @@ The map's changes wait for nothing, since a revocation must not. A change outliv
 About one in 300 random runs with `--abandon` hung, or had a seal that read thousands of rows. One host ran 22,000 turns for 3,300 entries, and another got 9,432 copies in one batch.
 A kernel answered for a page once it was in the host's inbox, so nothing slowed the senders. The keepers sent a page again if its answer was late, and also if an entry had been appended to it meanwhile.
 
-The keepers now accept the answer for a page that has only grown at its end. Late answers still cause repeats, which nothing bounds.
+Now a kernel refuses a page while 200 copies wait, and the keepers accept the answer for a page that has only grown at its end. Sending a page as one turn would have needed a new message, and left the repeats.
+Refusing whenever the host has any mail would let a busy directory keep copies out for ever. The count is in memory, so each new leader takes one more page.
 
 A change that was slow enough to be copied as `started` was listed so after its region was lost, though it had been confirmed: that copy hid or replaced the one with the outcome. A copy with an outcome now always wins.
 

@@ -6,9 +6,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| The audit log | In about 1 of 300 random runs with `--abandon`, the repairs wait ten minutes in vain. In one that was traced, faults went on, and a host was minutes behind with copies of the keepers' entries: 22,000 turns for 3,300 entries. The keepers send a page again if its answer is late, or if an entry was added to it meanwhile. Why the host took only some 35 turns a second is not known. |
-| Sealing | In one random run with `--abandon --moves`, a seal read 4,131 rows while it counted the mentions of large values in mail. |
-| The audit log | Copies have no least age, so a flood should be able to push out the last copy of a recent entry whose kernel is lost. Three tries with 16 to 20 MiB did not, for no known reason. |
+| The audit log | Copies have no least age, so a flood should be able to push out the last copy of a recent entry whose kernel is lost. No test has shown it yet. |
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
 | Keys | On new nodes, a client of 0.4.0 got `KeyReused` as `UNKNOWN`, and not `NOT_RUN`, for a different request. |

@@ -12,6 +12,7 @@ import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.PagedAnswer;
+import dev.vatline.node.audit.AuditCopier;
 import dev.vatline.node.audit.DecisionCopier;
 import dev.vatline.node.audit.KernelChanges;
 import dev.vatline.node.audit.OverrideEntries;
@@ -75,7 +76,11 @@ record AdminHandler(
             case AdminRequest.ReadCopies from ->
                 withKeeper(reply, keeper -> keeper.copies().read(from, reply));
             case AdminRequest.KeepMapEntries(int kernel, List<AuditEntry> entries) ->
-                change(kernel, leader -> keepCopies(leader, entries), "", reply);
+                change(
+                        kernel,
+                        leader -> AuditCopier.offer(leader, entries),
+                        "it has yet to store earlier copies",
+                        reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.ListTokens _ -> reply.accept(denials.unrevoked());
             case AdminRequest.Deny deny -> denials.add(deny, reply);
@@ -119,12 +124,6 @@ record AdminHandler(
                 overrideGate(group, present, who, reply);
             case AdminRequest.Propose proposal -> amend(proposal, who, reply);
         }
-    }
-
-    private static boolean keepCopies(Kernel kernel, List<AuditEntry> entries) {
-        entries.forEach(it -> kernel.auditCopy(
-                List.of(it.timeMillis(), it.who(), it.action(), it.subject(), it.detail(), it.outcome())));
-        return true;
     }
 
     private void spans(

@@ -53,6 +53,8 @@ import java.util.stream.Stream;
 
 /** The parts that run vats and sessions, wired together over the ordering protocol. */
 public final class Hosting {
+    private static final int MOST_WAITING_COPIES = 200;
+
     public final Protocol protocol;
     public final Failures failures;
     public final Parking parking;
@@ -73,6 +75,11 @@ public final class Hosting {
     private final Vats vats;
     private final Heap heap;
     private final Turns turns;
+
+    /** The audit copies that the host has been given since none waited, and where the last one ends in its inbox. */
+    private int givenCopies;
+
+    private long copiesEnd;
     private final Requests requests;
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
@@ -186,7 +193,20 @@ public final class Hosting {
         Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry, isCopy);
         if (request != null) {
             vats.tellHost(request);
+            if (isCopy) {
+                givenCopies = waitingCopies() + 1;
+                copiesEnd = vats.edit(Names.systemVat(self)).inbox.tail();
+            }
         }
+    }
+
+    public boolean isBehindWithAuditCopies() {
+        return waitingCopies() >= MOST_WAITING_COPIES;
+    }
+
+    /** It counts too many, until the last has been taken. */
+    private int waitingCopies() {
+        return vats.edit(Names.systemVat(self)).inbox.head() < copiesEnd ? givenCopies : 0;
     }
 
     private void openSession(Act.OpenSession open) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.audit;
 
+import dev.vatline.kernel.Kernel;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
@@ -63,6 +64,16 @@ public final class AuditCopier {
 
     public void stop() {
         isStopped = true;
+    }
+
+    /** Gives copies to a kernel's host, unless it is behind with earlier ones. Senders repeat a page whose answer is late. */
+    public static boolean offer(Kernel kernel, List<AuditEntry> entries) {
+        boolean hasRoom = !kernel.isBehindWithAuditCopies();
+        if (hasRoom) {
+            entries.forEach(it -> kernel.auditCopy(
+                    List.of(it.timeMillis(), it.who(), it.action(), it.subject(), it.detail(), it.outcome())));
+        }
+        return hasRoom;
     }
 
     /** As many of the first as one message should carry, and at least one. */

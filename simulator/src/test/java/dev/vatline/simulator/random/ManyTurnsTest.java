@@ -2,7 +2,9 @@ package dev.vatline.simulator.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.client.Client;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.node.audit.AuditCopier;
 import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
@@ -10,6 +12,7 @@ import dev.vatline.values.directory.AuditEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ManyTurnsTest {
@@ -36,5 +39,26 @@ class ManyTurnsTest {
         assertThat(AuditLog.read(new Probe(world.operator("east"), world::await, (_, _) -> {}), Instant.EPOCH)
                         .entries())
                 .hasSize(800);
+    }
+
+    @Test
+    void pagesOfAuditCopiesThatAreRepeatedDoNotPileUpAtTheHost() {
+        World world = World.plan().regions("east").start();
+        List<AuditEntry> page = IntStream.range(0, 200)
+                .mapToObj(number ->
+                        new AuditEntry(world.now().toEpochMilli(), "ann", "end", "vat " + number, "", AuditEntry.DONE))
+                .toList();
+        world.run(Duration.ofSeconds(15));
+        Kernel kernel = world.kernel(0);
+
+        assertThat(IntStream.range(0, 50)
+                        .filter(_ -> AuditCopier.offer(kernel, page))
+                        .count())
+                .isOne();
+
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
+        client.await(client.frontDesk().nowMillis());
+        assertThat(AuditCopier.offer(kernel, page)).isTrue();
     }
 }
