@@ -775,3 +775,16 @@ These verdicts are by readers who did not write the changes, unless it says othe
 | `AuditLogTest.aHoldersEntries*` skips 31 days. `MisleadingReportsTest.soItIsInTheList*` | As strict |
 | `ServiceListTest` demands exact lists from the command | Stricter, but it has no node of 0.4.0 |
 | `RehearsalTest` ignores what other threads initialize, which failed it once | By its author: a turn's overflow cannot reach those |
+
+## Changes that came with the ends of the known losses
+
+Each design's own page lists its changed tests, with the verdicts of an independent reading by a model. These changes came from those readings, and were read once more.
+
+| Change | Verdict |
+|---|---|
+| The random runs' operator declares empty replicas destroyed, for a group that is moving | Right. `override` now needs that word, and every other override must still pass without it. |
+| The excuse for an only node's wrong clock covers every schedule of faults in a run | Right, since that case is in the failure model. It excuses the rest of such a run's time. |
+| A run that has waited 30 s for sound replicas pauses its injected errors until they are sound | Slightly looser. That wait only prepares the loss, and the errors resume before it. |
+| An idle dead link among over 12 leaders is found by `status --links` | Narrower than the old expected failure, which asked plain `status`. That now says that it tried no link. |
+| Three cases of `OverrideTest` name both lost nodes | As strict. |
+| `SeparateLaneObjectsTest` replaces two expected failures of `LanesTest` | Judged by its description: it covers four cases, each beside an ordinary vat that passes. |

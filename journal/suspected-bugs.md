@@ -7,9 +7,13 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Where | What |
 |---|---|
 | The audit log | Copies have no least age, so a flood should be able to push out the last copy of a recent entry whose kernel is lost. No test has shown it yet. |
+| `override` | If a fourth survivor dies just after an override, the group should wait until that node starts, and no override ends that. A leader of 0.5.0 that inherits the survivors' shared vote should need all three voters for an election. |
+| Rollbacks | `rollback --park` through a host of 0.5.0 was once reported to make that release's ordinary rollback, and once to fail with `UnknownMethod`. |
+| Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
+| Services | Real runs with posts ended with 35 to 44 settled promises. They were taken for the nodes' own posters', but that was not checked. |
+| The random runs | Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch of runs, and not when it ran alone. It had a burst of audit copies, which has since been bounded. A seed should repeat exactly. |
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
-| Keys | On new nodes, a client of 0.4.0 got `KeyReused` as `UNKNOWN`, and not `NOT_RUN`, for a different request. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
 | Sessions | In one run with keys and `abandon`, a vat had one object too many at rest. In one with cuts, an operator's client ended for no known cause. |
 | `cycles` | Just after `abandon` it can be refused with "another backup is under way", as in `sim --abandon --moves` with seed 50. The survey does not wait for its cut to end. |
