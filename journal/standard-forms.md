@@ -64,8 +64,10 @@ This is an independent reading, by a model. Three real nodes went from 0.5.0 thr
 
 - Posts that waited throughout kept their keys and their times' text. One that was sent after the raise had a valid UUID and seconds.
 - Keys matched in both directions, with five kinds of time in records, sets, maps' keys and a blueprint. The exception was the wrong answer under "Times", which this run of the first design showed.
-- A node of 0.5.0 refused a newer client's choice among overloaded constructors that take a whole-minute time. The second design ended that, and has had no independent reading.
+- A node of 0.5.0 refused a newer client's choice among overloaded constructors that take a whole-minute time. The second design ended that.
 
 **Changed tests.** Both assert the rule exactly, where the old ones could only fail.
 
 **Rows that left without a fix.** Agreed, for both. The node gets the same bytes from a decimal that is sent back as from a string. A true retry may print its object's keys in another order.
+
+**The second design of times** had its own independent reading, by a model, which found no fault. It made 30,000 random values with times, strings that look like them, maps with and without dates, and records, of which 13,115 had notes. This release showed seconds for exactly the times, also after keeping a value as an unread component. The classes of 0.5.0 read, hashed, compared and copied each value as they did their own. `TimesTest` is as strict as it was.

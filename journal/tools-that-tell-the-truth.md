@@ -67,3 +67,8 @@ Reading a collector's `partial_success` needed a decoder beside the hand-written
 
 `CleanStopTest` failed once on a busy machine, when Netty warned of a task left in a closed loop. By Netty's source, a thread can find the loop open,
 lose its processor, and add the task after the last round. The loop now waits for such threads. The failure was not reproduced, so that cause is inferred.
+
+## Second reading of links, traces and backlogs
+
+This independent reading, by a model, found no fault. It ran no node of 0.5.0. Both additions to replies are last components that are optional, and an untraced call pays only a test for null at each count.
+The changed tests of traces and backlogs are as strict: each asks the same question of the mechanism that now answers it.
