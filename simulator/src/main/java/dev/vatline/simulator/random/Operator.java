@@ -356,8 +356,10 @@ final class Operator {
     static AdminRequest losslessOverride(World world, int group) {
         List<String> newcomers = world.nodes().stream()
                 .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == group))
-                .filter(node -> node.charter().seat(group) instanceof Seat seat
-                        && !seat.leaving().isEmpty())
+                .filter(node -> {
+                    Seat seat = node.charter().seat(group);
+                    return seat != null && !seat.leaving().isEmpty();
+                })
                 .map(SimulatedNode::name)
                 .filter(name -> world.map().members().stream()
                         .anyMatch(member -> member.name().equals(name)))
