@@ -204,9 +204,10 @@ public final class Hosting {
         return waitingCopies() >= MOST_WAITING_COPIES;
     }
 
-    /** It counts too many, until the last has been taken. */
+    /** It counts too many, until the last has been taken. An emptied inbox uses its indexes again, so its length is the bound. */
     private int waitingCopies() {
-        return vats.edit(Names.systemVat(self)).inbox.head() < copiesEnd ? givenCopies : 0;
+        var inbox = vats.edit(Names.systemVat(self)).inbox;
+        return inbox.head() < copiesEnd ? (int) Math.min(givenCopies, inbox.length()) : 0;
     }
 
     private void openSession(Act.OpenSession open) {

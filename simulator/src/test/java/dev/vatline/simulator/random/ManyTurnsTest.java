@@ -61,4 +61,29 @@ class ManyTurnsTest {
         client.await(client.frontDesk().nowMillis());
         assertThat(AuditCopier.offer(kernel, page)).isTrue();
     }
+
+    /** An inbox that has been emptied uses the same indexes again. */
+    @Test
+    void aHostThatKeepsUpTakesAnyNumberOfAuditCopies() {
+        World world = World.plan().regions("east").start();
+        world.run(Duration.ofSeconds(15));
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
+
+        for (int round = 0; round < 10; round++) {
+            String subject = "vat " + round;
+            List<AuditEntry> page = IntStream.range(0, 50)
+                    .mapToObj(number -> new AuditEntry(
+                            world.now().toEpochMilli(), "ann", "end", subject, "" + number, AuditEntry.DONE))
+                    .toList();
+            assertThat(AuditCopier.offer(world.kernel(0), page))
+                    .as("page %d", round)
+                    .isTrue();
+            client.await(client.frontDesk().nowMillis());
+        }
+
+        assertThat(AuditLog.read(new Probe(world.operator("east"), world::await, (_, _) -> {}), Instant.EPOCH)
+                        .entries())
+                .hasSize(500);
+    }
 }
