@@ -64,6 +64,7 @@ A kernel answered for a page once it was in the host's inbox, so nothing slowed 
 
 Now a kernel refuses a page while 200 copies wait, and the keepers accept the answer for a page that has only grown at its end. Sending a page as one turn would have needed a new message, and left the repeats.
 Refusing whenever the host has any mail would let a busy directory keep copies out for ever. The count is in memory, so each new leader takes one more page.
+The first count kept an index of the inbox, which starts again when the host rests, so an idle kernel refused every copy after about 200. The count is now bounded by the inbox's length.
 
 A change that was slow enough to be copied as `started` was listed so after its region was lost, though it had been confirmed: that copy hid or replaced the one with the outcome. A copy with an outcome now always wins.
 
