@@ -41,6 +41,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Overrides](overrides.md) | The arithmetic of an override that cannot split or silently lose |
 | [Counts of replicas](counts-of-replicas.md) | One replica only for development, and going to three while serving |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
+| [Ending the known losses](ending-the-known-losses.md) | What that cost the main job, how it was checked, and what was left |
 | [Standing in](standing-in.md) | A surviving kernel answers for the vats that a lost one made |
 | [Rescuing vats](rescuing-vats.md) | An attempt to save the untouched vats of a kernel that has lost history, and why it was undone |
 | [Witnesses' registers](witness-registers.md) | Catching the only keeper's folder from before the cluster grew |
