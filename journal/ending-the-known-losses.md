@@ -25,7 +25,8 @@ The ranges overlap, with 300 chains in each run. `far` may take up to a tenth mo
 
 ## Checks
 
-- **Records of real nodes under faults, at f58cd4c5.** 29 of 32 runs passed, with 403,273 requests. They include four rolling upgrades from 69739fe7 with its clients. They have no services or tokens.
+- **Records of real nodes under faults, at f58cd4c5.** 28 of 31 runs passed, with 384,796 requests. They include four rolling upgrades from 69739fe7 with its clients. They have no services, tokens, overrides or power cuts.
+  Five runs each took 46 to 59 s to recover once, at the same time. Overload is the likely cause, but that was not shown.
   The three that failed began on the first three releases, and raised the version with an old token, without the changelog's step. With that step and the same seeds, two passed.
   The first release's run failed as it does at 69739fe7: a true retry of a key that it saved gets `UNKNOWN`, and does not run again.
 - **Earlier bugs' scripts, at 765cc964.** No bug came back. 168 of 179 passed with only the founding adapted, and nine more as adapted copies, of which one has a lighter load. One of the other two is in the failure model. The other shows a narrowed promise: a region that is cut off gets no answer to `end`.
