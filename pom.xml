@@ -18,24 +18,24 @@
 
   <modules>
     <module>api</module>
-    <module>base</module>
-    <module>wire</module>
-    <module>values</module>
-    <module>oracle</module>
-    <module>kernel</module>
-    <module>runtime</module>
-    <module>platform</module>
-    <module>log</module>
-    <module>node</module>
+    <module>core/base</module>
+    <module>core/wire</module>
+    <module>core/values</module>
+    <module>testing/oracle</module>
+    <module>core/kernel</module>
+    <module>core/runtime</module>
+    <module>server/platform</module>
+    <module>server/log</module>
+    <module>server/node</module>
     <module>client</module>
-    <module>gateway</module>
-    <module>simulator</module>
+    <module>server/gateway</module>
+    <module>testing/simulator</module>
     <module>examples</module>
     <module>examples/payments</module>
-    <module>cluster</module>
-    <module>bench</module>
+    <module>testing/cluster</module>
+    <module>testing/bench</module>
     <module>cli</module>
-    <module>audit</module>
+    <module>testing/audit</module>
   </modules>
 
   <properties>

@@ -7,7 +7,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>../cluster/src/main/resources/dev/vatline/cluster/node.options</source>
+      <source>../testing/cluster/src/main/resources/dev/vatline/cluster/node.options</source>
       <fileMode>0644</fileMode>
       <outputDirectory>lib</outputDirectory>
     </file>

@@ -12,7 +12,7 @@ import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.node.charter.Founding;
+import dev.vatline.node.metadata.Founding;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import java.io.ByteArrayOutputStream;

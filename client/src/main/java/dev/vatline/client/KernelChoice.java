@@ -73,11 +73,11 @@ final class KernelChoice {
         }
         String region = Objects.requireNonNullElse(
                 options.region(), map().node(answeringNode).region());
-        List<ClusterMap.Seat> seats = seatsIn(region);
+        List<ClusterMap.ReplicaSet> seats = seatsIn(region);
         if (seats.isEmpty() && options.region() != null) {
             return "there is no region \"" + region + "\": the cluster has " + map().regions();
         }
-        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().openKernels() : seats;
+        List<ClusterMap.ReplicaSet> choices = seats.isEmpty() ? map().openKernels() : seats;
         use(choices.get(random.nextInt(choices.size())).kernel());
         return null;
     }
@@ -181,9 +181,9 @@ final class KernelChoice {
     }
 
     /** If a region's kernels have all been retired, their heirs serve its clients. */
-    private List<ClusterMap.Seat> seatsIn(String region) {
+    private List<ClusterMap.ReplicaSet> seatsIn(String region) {
         ClusterMap known = map();
-        List<ClusterMap.Seat> seats = known.openKernels().stream()
+        List<ClusterMap.ReplicaSet> seats = known.openKernels().stream()
                 .filter(seat -> seat.region().equals(region))
                 .toList();
         return !seats.isEmpty()

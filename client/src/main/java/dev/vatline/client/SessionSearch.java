@@ -16,7 +16,7 @@ final class SessionSearch {
     private final Incarnation session;
     private final KernelChoice nearby;
     private final Loop loop;
-    private final ArrayDeque<ClusterMap.Seat> untried = new ArrayDeque<>();
+    private final ArrayDeque<ClusterMap.ReplicaSet> untried = new ArrayDeque<>();
     private Loop.Timer timer = () -> {};
     private long waitNanos = FIRST_WAIT_NANOS;
     private boolean isOver;
@@ -52,7 +52,7 @@ final class SessionSearch {
         ClusterMap map = session.route.map();
         // A retired kernel still serves its sessions. An alias's are in its successor.
         untried.removeIf(seat -> map.isAbandoned(seat.kernel()) || map.successorOf(seat.kernel()) != seat.kernel());
-        ClusterMap.Seat seat = untried.poll();
+        ClusterMap.ReplicaSet seat = untried.poll();
         if (seat == null) {
             waitNanos = Math.min(2 * waitNanos, LONGEST_WAIT_NANOS);
             beginLater();

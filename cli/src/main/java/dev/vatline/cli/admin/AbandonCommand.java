@@ -9,11 +9,11 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Salvage;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.ClusterVersion;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.ClusterVersion;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.ClusterMap;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -74,12 +74,12 @@ public final class AbandonCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Charter charter = operator.charter();
+        ClusterMetadata metadata = operator.metadata();
         // The command reads the kernels' rows itself.
-        if (!Versions.OF_RELEASE.has(charter.clusterVersion())) {
-            throw new IllegalStateException(ClusterVersion.explainLack(charter.clusterVersion()));
+        if (!Versions.OF_RELEASE.has(metadata.clusterVersion())) {
+            throw new IllegalStateException(ClusterVersion.explainLack(metadata.clusterVersion()));
         }
-        ClusterMap map = charter.map();
+        ClusterMap map = metadata.map();
         List<Integer> lost = choose(map);
         if (!lost.isEmpty() && !isSure) {
             System.out.printf(
@@ -88,7 +88,7 @@ public final class AbandonCommand implements Callable<Integer> {
             return ExitCode.USAGE;
         }
         if (!lost.isEmpty()) {
-            operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
+            operator.amend(new MetadataChange.Abandon(lost, Objects.requireNonNullElse(region, "")));
             System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
         }
         print(salvage());

@@ -1,8 +1,8 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.AuditLog;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.metadata.Labels;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;

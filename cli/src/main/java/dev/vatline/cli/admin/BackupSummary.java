@@ -14,12 +14,12 @@ record BackupSummary(String cluster, String started, int kernels, long rows, lon
 
     static BackupSummary of(Manifest manifest) {
         return new BackupSummary(
-                manifest.charter().map().cluster(),
+                manifest.metadata().map().cluster(),
                 manifest.started().toString(),
-                manifest.charter().map().liveKernels().size(),
+                manifest.metadata().map().liveKernels().size(),
                 manifest.rows(),
                 manifest.bytes(),
-                manifest.charter().tokens().stream()
+                manifest.metadata().tokens().stream()
                         .map(token -> new Holder(token.name(), token.grant().holder()))
                         .toList());
     }

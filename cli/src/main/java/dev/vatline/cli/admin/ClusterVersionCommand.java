@@ -2,7 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.UpgradeProgress;
-import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.migration.RaiseConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class ClusterVersionCommand implements Callable<Integer> {
         change.operator.amend(
                 version > reports.clusterVersion()
                         ? new RaiseConditions(change.operator.probe(), reports.clusterVersion()).meet(version, vouched)
-                        : new Amendment.Raise(version));
+                        : new MetadataChange.Raise(version));
         return change.watch(
                 now -> now.clusterVersion() >= version && new UpgradeProgress(now).isMigrated(),
                 "The cluster is at version " + version + ", and every kernel has been migrated.");

@@ -1,6 +1,6 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.Labels;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

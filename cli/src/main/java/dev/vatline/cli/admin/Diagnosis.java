@@ -2,10 +2,10 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.base.Names;
 import dev.vatline.cli.Json;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.metadata.Labels;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.Callable;

@@ -3,10 +3,10 @@ package dev.vatline.cli.admin;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.Inspector;
-import dev.vatline.node.charter.ClusterId;
-import dev.vatline.node.charter.Founding;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.metadata.ClusterId;
+import dev.vatline.node.metadata.Founding;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.wire.ClusterMap;
@@ -110,7 +110,7 @@ public final class InitCommand implements Callable<Integer> {
     private long confirm(NodeConfig node) {
         try (Inspector inspector = inspector(node, ClusterOptions.readToken(tokenFile))) {
             return inspector
-                    .awaitCharter(Duration.ofSeconds(waitSeconds), this::say)
+                    .awaitMetadata(Duration.ofSeconds(waitSeconds), this::say)
                     .fingerprint();
         } catch (IllegalStateException failure) {
             throw new IllegalStateException(

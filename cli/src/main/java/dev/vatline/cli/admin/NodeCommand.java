@@ -2,9 +2,9 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.node.NodeMain;
 import dev.vatline.node.NodeProcess;
-import dev.vatline.node.charter.Layout;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.metadata.Layout;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.tls.WebTls;
 import dev.vatline.platform.wire.ClusterMap;

@@ -3,9 +3,9 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.ZoneWarnings;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
@@ -60,7 +60,7 @@ public final class NodesCommand {
             @Mixin Change change)
             throws InterruptedException {
         checkNewcomer(change.operator, name, region, dialable(address));
-        change.operator.amend(new Amendment.Add(name, region, zone.orElse(""), dialable(address)));
+        change.operator.amend(new MetadataChange.Add(name, region, zone.orElse(""), dialable(address)));
         return change.watch(reports -> hasJoined(name, reports), name + " has joined.");
     }
 
@@ -79,11 +79,11 @@ public final class NodesCommand {
                     boolean keepsKernels,
             @Mixin Change change)
             throws InterruptedException {
-        Charter charter = change.operator.charter();
-        List<Integer> surplus = keepsKernels ? List.of() : charter.kernelsTooManyWithout(name);
-        change.operator.amend(new Amendment.Drain(name));
+        ClusterMetadata metadata = change.operator.metadata();
+        List<Integer> surplus = keepsKernels ? List.of() : metadata.kernelsTooManyWithout(name);
+        change.operator.amend(new MetadataChange.Drain(name));
         if (!surplus.isEmpty()) {
-            change.operator.amend(new Amendment.Retire(surplus, ""));
+            change.operator.amend(new MetadataChange.Retire(surplus, ""));
         }
         return change.watch(
                 reports -> reports.map().named(name) == null
@@ -104,7 +104,7 @@ public final class NodesCommand {
         if (old != null) {
             checkNewcomer(change.operator, name, old.region(), dialable(address));
         }
-        change.operator.amend(new Amendment.Replace(dead, name, zone.orElse(""), dialable(address)));
+        change.operator.amend(new MetadataChange.Replace(dead, name, zone.orElse(""), dialable(address)));
         return change.watch(
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
@@ -138,10 +138,10 @@ public final class NodesCommand {
                     Map<String, String> zones,
             @Mixin Change change)
             throws InterruptedException {
-        List<Amendment.Zone.Assignment> assignments = zones.entrySet().stream()
-                .map(entry -> new Amendment.Zone.Assignment(entry.getKey(), entry.getValue()))
+        List<MetadataChange.Zone.Assignment> assignments = zones.entrySet().stream()
+                .map(entry -> new MetadataChange.Zone.Assignment(entry.getKey(), entry.getValue()))
                 .toList();
-        change.operator.amend(new Amendment.Zone(assignments));
+        change.operator.amend(new MetadataChange.Zone(assignments));
         return change.watch(
                 reports -> reports.map().members().stream()
                                 .allMatch(node -> node.zone().equals(zones.getOrDefault(node.name(), node.zone())))

@@ -7,10 +7,10 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -55,15 +55,16 @@ final class Operator {
         return new Probe(client(), CompletableFuture::join, (_, _) -> {});
     }
 
-    void amend(Amendment amendment) {
-        boolean needsCheckIns = amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace;
+    void amend(MetadataChange amendment) {
+        boolean needsCheckIns =
+                amendment instanceof MetadataChange.Drain || amendment instanceof MetadataChange.Replace;
         Duration patience = needsCheckIns ? CHECK_INS_PATIENCE : Administration.USUAL_PATIENCE;
         client().ask(new AdminRequest.Amend(amendment), patience).join().expect(AdminReply.Done.class);
     }
 
     /** As the keepers have it. Unlike a status, this waits for no silent node. */
-    Charter charter() {
-        return ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class).charter();
+    ClusterMetadata metadata() {
+        return ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class).metadata();
     }
 
     AdminReply.Reports status() {

@@ -7,9 +7,9 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.OverrideVerdict;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -146,11 +146,11 @@ public final class OverrideCommand implements Callable<Integer> {
         for (int group : groups) {
             if (health.lead(group) != null) {
                 out.accept((refusals.containsKey(group) ? "Already serving: " : "No longer waiting: ")
-                        + Charter.show(group) + ".");
+                        + ClusterMetadata.show(group) + ".");
                 expel(group, givenUp.getOrDefault(group, List.of()), after, cluster, out)
                         .ifPresent(failures::add);
             } else {
-                failures.add(Charter.show(group) + " is not serving: "
+                failures.add(ClusterMetadata.show(group) + " is not serving: "
                         + refusals.getOrDefault(
                                 group, "it was overridden, and `vatline status` says what it waits for now"));
             }
@@ -197,21 +197,21 @@ public final class OverrideCommand implements Callable<Integer> {
         String who = String.join(", ", names);
         if (status.clusterVersion() < Versions.V6) {
             out.accept("Before cluster version 6 nothing removes %s from %s. Never start that folder again."
-                    .formatted(who, Charter.show(group)));
+                    .formatted(who, ClusterMetadata.show(group)));
             return Optional.empty();
         }
-        AdminReply reply = cluster.ask(new AdminRequest.Amend(new Amendment.Expel(group, names)));
+        AdminReply reply = cluster.ask(new AdminRequest.Amend(new MetadataChange.Expel(group, names)));
         if (reply instanceof AdminReply.Done) {
-            out.accept("Removed %s from %s for good.".formatted(who, Charter.show(group)));
+            out.accept("Removed %s from %s for good.".formatted(who, ClusterMetadata.show(group)));
             return Optional.empty();
         }
         return Optional.of("%s is not yet removed from %s, so repeat this once the map serves: %s"
-                .formatted(who, Charter.show(group), Labels.printable(reply.reason())));
+                .formatted(who, ClusterMetadata.show(group), Labels.printable(reply.reason())));
     }
 
     private static int number(String group) {
         if (group.equalsIgnoreCase("map")) {
-            return Charter.KEEPERS;
+            return ClusterMetadata.KEEPERS;
         }
         if (!group.matches("[0-9]{1,5}")) {
             throw new IllegalArgumentException(group + " is neither a kernel's number nor \"map\"");

@@ -1,9 +1,9 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Layout;
-import dev.vatline.node.charter.Placement;
+import dev.vatline.node.metadata.Layout;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.metadata.Placement;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,11 +28,11 @@ public final class PlacementCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         if (wanted == null) {
-            System.out.println(describe(change.operator.charter().layout()));
+            System.out.println(describe(change.operator.metadata().layout()));
             return 0;
         }
         Placement placement = parse(wanted);
-        change.operator.amend(new Amendment.Place(placement));
+        change.operator.amend(new MetadataChange.Place(placement));
         return change.watch(
                 reports -> reports.placement() == placement
                         && new Health(reports).misplaced() == 0

@@ -2,10 +2,10 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.bench.Size;
 import dev.vatline.node.admin.AdminClient;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Labels;
-import dev.vatline.node.charter.Quota;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.metadata.Quota;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +40,7 @@ public final class QuotaCommand implements Runnable {
         } else if (bytes != null && bytes == 0) {
             throw new IllegalArgumentException("a quota cannot be zero");
         } else if (vats != null && (removes || bytes != null)) {
-            operator.amend(new Amendment.Limit(new Quota(vats, bytes == null ? 0 : bytes)));
+            operator.amend(new MetadataChange.Limit(new Quota(vats, bytes == null ? 0 : bytes)));
             List<String> behind =
                     operator.client().awaitMap(AdminClient.ELECTION_PATIENCE).join();
             if (!behind.isEmpty()) {
@@ -49,7 +49,7 @@ public final class QuotaCommand implements Runnable {
                                 + String.join(", ", behind));
             }
         }
-        List<Quota> all = operator.charter().quotas();
+        List<Quota> all = operator.metadata().quotas();
         List<Quota> shown = vats == null ? all : Quota.find(all, vats).stream().toList();
         shown.forEach(it -> System.out.println(Labels.printable(it.vats()) + " may save " + Words.size(it.bytes())));
         if (shown.isEmpty()) {

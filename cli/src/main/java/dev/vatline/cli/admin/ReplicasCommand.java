@@ -2,7 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.base.Versions;
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.metadata.MetadataChange;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -37,7 +37,7 @@ public final class ReplicasCommand implements Callable<Integer> {
             if (placement.isPresent()) {
                 throw new IllegalArgumentException("--placement needs a count of replicas");
             }
-            System.out.println(describe(change.operator.charter().layout().replicas()));
+            System.out.println(describe(change.operator.metadata().layout().replicas()));
             return 0;
         }
         int count = wanted.get();
@@ -47,7 +47,7 @@ public final class ReplicasCommand implements Callable<Integer> {
         if (change.operator.status().clusterVersion() < Versions.V6) {
             throw new IllegalStateException("this needs cluster version 6: see `vatline cluster-version`");
         }
-        change.operator.amend(new Amendment.Replicate(count, placement.map(PlacementCommand::parse)));
+        change.operator.amend(new MetadataChange.Replicate(count, placement.map(PlacementCommand::parse)));
         return change.watch(reports -> new Health(reports).hasReplicas(count), describe(count));
     }
 

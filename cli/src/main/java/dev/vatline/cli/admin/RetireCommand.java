@@ -2,11 +2,11 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -53,12 +53,12 @@ public final class RetireCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        List<Integer> kernels = choose(change.operator.charter().map());
+        List<Integer> kernels = choose(change.operator.metadata().map());
         String named = Words.count(kernels.size(), "kernel") + ": " + kernels + ".";
         change.operator.amend(
                 cancels
-                        ? new Amendment.Keep(kernels)
-                        : new Amendment.Retire(kernels, Objects.requireNonNullElse(into, "")));
+                        ? new MetadataChange.Keep(kernels)
+                        : new MetadataChange.Retire(kernels, Objects.requireNonNullElse(into, "")));
         return change.watch(
                 reports -> cancels || areRetired(kernels, reports), (cancels ? "Keeping " : "Retired ") + named);
     }
@@ -79,7 +79,7 @@ public final class RetireCommand implements Callable<Integer> {
         }
         return map.liveKernels().stream()
                 .filter(seat -> seat.region().equals(region))
-                .map(Seat::kernel)
+                .map(ReplicaSet::kernel)
                 .toList();
     }
 }

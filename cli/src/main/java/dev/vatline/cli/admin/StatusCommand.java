@@ -8,11 +8,11 @@ import dev.vatline.node.admin.DeadLinks;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.BacklogSites;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Labels;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.Comparator;
@@ -155,12 +155,12 @@ public final class StatusCommand implements Callable<Integer> {
                 node.address().toString(),
                 report == null ? "silent" : node.standing().name().toLowerCase(Locale.ROOT),
                 replicas.stream()
-                        .filter(replica -> replica.isServing() && replica.group() != Charter.KEEPERS)
+                        .filter(replica -> replica.isServing() && replica.group() != ClusterMetadata.KEEPERS)
                         .count(),
                 report);
     }
 
-    private static KernelRow row(ClusterMap.Seat seat, Health.@Nullable Lead lead, ClusterMap map) {
+    private static KernelRow row(ClusterMap.ReplicaSet seat, Health.@Nullable Lead lead, ClusterMap map) {
         return new KernelRow(
                 seat.kernel(),
                 seat.region(),

@@ -9,10 +9,10 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Denier;
-import dev.vatline.node.audit.KeeperEntries;
-import dev.vatline.node.charter.Amendment;
-import dev.vatline.node.charter.Charter;
+import dev.vatline.node.auditlog.KeeperEntries;
 import dev.vatline.node.config.Times;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.Grant;
@@ -160,8 +160,8 @@ public final class TokenCommand {
                     "Give all of a holder's tokens more rights, and every right that it has had. That ends their suspension.")
     void widen(@Parameters(paramLabel = "HOLDER") String holder, @Mixin Rights rights, @Mixin Operator operator) {
         Grant more = rights.of(holder, List.of(), List.of());
-        operator.amend(new Amendment.Widen(more));
-        operator.charter().tokens().stream()
+        operator.amend(new MetadataChange.Widen(more));
+        operator.metadata().tokens().stream()
                 .filter(token -> token.isOf(holder))
                 .forEach(token -> System.out.println("The token " + token.name() + " now has the "
                         + token.grant().describe() + "."));
@@ -191,9 +191,9 @@ public final class TokenCommand {
     /** If the map did not answer, this prints one node's copy, and then throws. */
     static void print(AdminReply map, Supplier<List<Token>> copy, boolean json, Consumer<String> out) {
         List<Token> tokens =
-                map instanceof AdminReply.Chartered current ? current.charter().tokens() : copy.get();
+                map instanceof AdminReply.Chartered current ? current.metadata().tokens() : copy.get();
         Holders holders = map instanceof AdminReply.Chartered current
-                ? current.charter().holders()
+                ? current.metadata().holders()
                 : new Holders(tokens, List.of());
         List<Row> rows = tokens.stream()
                 .map(token -> new Row(
@@ -232,14 +232,14 @@ public final class TokenCommand {
         if (map instanceof AdminReply.Unavailable) {
             throw denyWithoutMap(name, ownDigest, operator);
         }
-        Charter before = map.expect(AdminReply.Chartered.class).charter();
+        ClusterMetadata before = map.expect(AdminReply.Chartered.class).metadata();
         Optional<Token> listed = before.tokens().stream()
                 .filter(known -> known.name().equals(name))
                 .findFirst();
         String risk = listed.isEmpty() || removeFromMap(listed.get(), ownDigest, operator)
                 ? ""
                 : ". If the nodes that know are lost first, the revocation is lost with them";
-        long version = operator.charter().version();
+        long version = operator.metadata().version();
         AdminReply.Reports last =
                 operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING);
         List<String> behind = last.nodesBehind(version);
@@ -293,10 +293,10 @@ public final class TokenCommand {
     private static boolean removeFromMap(Token token, String ownDigest, Operator operator) {
         requireOther(token, ownDigest);
         try {
-            operator.amend(new Amendment.Revoke(token.name()));
+            operator.amend(new MetadataChange.Revoke(token.name()));
             return true;
         } catch (IllegalStateException unconfirmed) {
-            if (operator.charter().tokens().contains(token)) {
+            if (operator.metadata().tokens().contains(token)) {
                 throw unconfirmed;
             }
             return false;
@@ -304,10 +304,10 @@ public final class TokenCommand {
     }
 
     /** A failure deletes the secret, unless the token may have been made all the same. */
-    static void issue(Token token, Path file, Consumer<Amendment> amend, Supplier<AdminReply> readMap)
+    static void issue(Token token, Path file, Consumer<MetadataChange> amend, Supplier<AdminReply> readMap)
             throws IOException {
         try {
-            amend.accept(new Amendment.Issue(token));
+            amend.accept(new MetadataChange.Issue(token));
         } catch (IllegalStateException failure) {
             AdminReply map = readMap.get();
             if (map instanceof AdminReply.Unavailable) {
@@ -315,7 +315,7 @@ public final class TokenCommand {
                         + file + ". Delete that if `vatline token list` lacks it: " + failure.getMessage());
             }
             if (map instanceof AdminReply.Chartered chartered
-                    && chartered.charter().tokens().contains(token)) {
+                    && chartered.metadata().tokens().contains(token)) {
                 throw new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
                         + ", but it is not confirmed: " + failure.getMessage());
             }

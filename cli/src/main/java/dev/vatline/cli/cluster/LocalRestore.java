@@ -4,9 +4,9 @@ import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.backup.Manifest;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Placement;
-import dev.vatline.node.charter.Zones;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Placement;
+import dev.vatline.node.metadata.Zones;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ public final class LocalRestore {
 
     /** Gives each configuration file to {@code fill}, which fills that data folder. */
     public static void found(Manifest manifest, Consumer<Path> fill) throws IOException {
-        ClusterPlan plan = planOf(manifest.charter());
+        ClusterPlan plan = planOf(manifest.metadata());
         plan.check();
         Path folder = Folders.lastingCluster();
         try (var _ = new ClusterLock()) {
@@ -45,16 +45,16 @@ public final class LocalRestore {
      * Local regions are all of one size, so each is as large as the largest was, or as its replicas need. A region with no
      * kernels is kept only for replicas that are spread.
      */
-    static ClusterPlan planOf(Charter charter) {
-        ClusterMap map = charter.map();
+    static ClusterPlan planOf(ClusterMetadata metadata) {
+        ClusterMap map = metadata.map();
         Map<String, Long> sizes = map.nodes().stream()
                 .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
                 .collect(Collectors.groupingBy(ClusterMap.Member::region, LinkedHashMap::new, Collectors.counting()));
-        int replicas = charter.layout().replicas();
+        int replicas = metadata.layout().replicas();
         List<String> all = Stream.concat(map.regions().stream(), sizes.keySet().stream())
                 .distinct()
                 .toList();
-        boolean isSpread = charter.layout().placement() != Placement.REGION && all.size() >= replicas;
+        boolean isSpread = metadata.layout().placement() != Placement.REGION && all.size() >= replicas;
         List<String> regions =
                 isSpread ? all.subList(0, Math.max(replicas, map.regions().size())) : map.regions();
         long size = Math.max(Collections.max(sizes.values()), isSpread ? 1 : replicas);
@@ -68,6 +68,6 @@ public final class LocalRestore {
                 .zones(map.hasZones() ? Math.clamp(zones, 1, Zones.MOST_LETTERED) : 0)
                 .replicas(replicas)
                 .spread(isSpread)
-                .kernelsPerNode(charter.layout().kernelsPerNode());
+                .kernelsPerNode(metadata.layout().kernelsPerNode());
     }
 }

@@ -5,7 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.Labels;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.vatline.cli.programs;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.Labels;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -12,7 +12,7 @@ import dev.vatline.cli.admin.Meter;
 import dev.vatline.cli.admin.VatSizesCommand;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.Labels;
 import dev.vatline.values.References;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -53,7 +53,7 @@ class NodeCheckTest {
         Restore backup = Restore.open(folder.resolve("backup"));
         try (var data = NodeProcess.openData(ConfigFile.read(configure("data", 1)))) {
             assertThatThrownBy(() ->
-                            backup.fill(data.storage(), world.node("east-0").charter(), "east-0", 1, _ -> {
+                            backup.fill(data.storage(), world.node("east-0").metadata(), "east-0", 1, _ -> {
                                 throw new IllegalStateException("killed");
                             }))
                     .hasMessage("killed");

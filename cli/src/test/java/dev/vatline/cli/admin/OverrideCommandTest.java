@@ -8,7 +8,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.ReplicaReport;
-import dev.vatline.node.charter.Charter;
+import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
@@ -34,10 +34,10 @@ class OverrideCommandTest {
 
     @Test
     void itCanBeRepeatedAfterAnInterruption() throws InterruptedException {
-        override(List.of(Charter.KEEPERS), this::askToOverride);
+        override(List.of(ClusterMetadata.KEEPERS), this::askToOverride);
         said.clear();
 
-        override(List.of(Charter.KEEPERS, 0, 1), this::askToOverride);
+        override(List.of(ClusterMetadata.KEEPERS, 0, 1), this::askToOverride);
 
         assertThat(said)
                 .containsExactly(
@@ -46,7 +46,7 @@ class OverrideCommandTest {
 
     @Test
     void aRefusalIsReportedOnceTheRestHaveBeenTried() {
-        assertThatThrownBy(() -> override(List.of(7, Charter.KEEPERS), this::askToOverride))
+        assertThatThrownBy(() -> override(List.of(7, ClusterMetadata.KEEPERS), this::askToOverride))
                 .hasMessageContaining("there is no kernel 7");
 
         assertThat(said).containsExactly("No longer waiting: the map.");
@@ -62,7 +62,7 @@ class OverrideCommandTest {
 
     @Test
     void acceptingALossWhereThereIsNoneRemovesNobody() throws InterruptedException {
-        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
+        override(List.of(ClusterMetadata.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
 
         assertThat(said).containsExactly("No longer waiting: the map.", "No longer waiting: kernel 0.");
     }
@@ -81,7 +81,7 @@ class OverrideCommandTest {
         loseASecondDisk();
         SimulatedNode absent = world.nodes().get(2);
 
-        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
+        override(List.of(ClusterMetadata.KEEPERS, 0), OverrideConsent.TO_LOSS, this::askToOverride);
         assertThat(said)
                 .anyMatch(line -> line.startsWith("At risk: kernel 0 may lose"))
                 .contains("Removed east-2 from the map for good.", "Removed east-2 from kernel 0 for good.");
@@ -105,7 +105,7 @@ class OverrideCommandTest {
     @Test
     void aCommandThatStoppedBeforeTheRemovalFinishesItWhenItIsRepeated() throws InterruptedException {
         loseASecondDisk();
-        List.of(Charter.KEEPERS, 0).forEach(group -> askToOverride(group, OverrideConsent.TO_LOSS));
+        List.of(ClusterMetadata.KEEPERS, 0).forEach(group -> askToOverride(group, OverrideConsent.TO_LOSS));
         world.run(Duration.ofSeconds(20));
 
         override(List.of(0), OverrideConsent.TO_LOSS, this::askToOverride);
@@ -117,7 +117,7 @@ class OverrideCommandTest {
     void aNodeThatTakesPartAfterAllIsNotRemoved() throws InterruptedException {
         loseASecondDisk();
 
-        override(List.of(Charter.KEEPERS, 0), OverrideConsent.TO_LOSS, (group, consent) -> {
+        override(List.of(ClusterMetadata.KEEPERS, 0), OverrideConsent.TO_LOSS, (group, consent) -> {
             world.heal();
             world.run(Duration.ofSeconds(5));
             return askToOverride(group, consent);

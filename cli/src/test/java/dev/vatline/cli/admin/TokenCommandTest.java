@@ -7,7 +7,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.World;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class TokenCommandTest {
 
     @Test
     void itIsKeptIfTheMapCannotSayWhetherTheTokenWasMade() {
-        Consumer<Amendment> unanswered = _ -> {
+        Consumer<MetadataChange> unanswered = _ -> {
             throw failure;
         };
 
@@ -58,8 +58,9 @@ class TokenCommandTest {
 
     /** Asks for {@link #TOKEN} and gets no answer, while the map makes {@code made}. */
     private void issueUnanswered(Token made) throws IOException {
-        Consumer<Amendment> unanswered = _ -> {
-            assertThat(ask(new AdminRequest.Amend(new Amendment.Issue(made)))).isEqualTo(new AdminReply.Done());
+        Consumer<MetadataChange> unanswered = _ -> {
+            assertThat(ask(new AdminRequest.Amend(new MetadataChange.Issue(made))))
+                    .isEqualTo(new AdminReply.Done());
             throw failure;
         };
         TokenCommand.issue(TOKEN, file, unanswered, () -> ask(new AdminRequest.ReadCharter()));

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Founding;
-import dev.vatline.node.charter.Layout;
-import dev.vatline.node.charter.Origin;
-import dev.vatline.node.charter.Placement;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Founding;
+import dev.vatline.node.metadata.Layout;
+import dev.vatline.node.metadata.Origin;
+import dev.vatline.node.metadata.Placement;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** The local cluster for a backup of three spread nodes, whose third region's kernel has been retired. */
 class LocalRestoreTest {
-    private final Charter charter = Founding.charter(
+    private final ClusterMetadata metadata = Founding.metadata(
             "test",
             new Layout(3, Placement.SPREAD, 1),
             Tokens.digest("secret"),
@@ -30,23 +30,23 @@ class LocalRestoreTest {
 
     @Test
     void aRegionWithOnlyFollowersIsKept() {
-        assertThat(LocalRestore.planOf(charter).describe())
+        assertThat(LocalRestore.planOf(metadata).describe())
                 .isEqualTo("3 nodes in eu, us, asia, with 3 replicas across regions and 1 kernel a node");
     }
 
     @Test
     void withoutThatRegionTheOthersGrowToHoldTheirReplicas() {
-        ClusterMap map = charter.map();
+        ClusterMap map = metadata.map();
         List<Member> nodes = new ArrayList<>(map.nodes());
         nodes.set(2, map.node(2).with(Standing.REMOVED));
-        Charter shrunk = new Charter(
-                charter.fingerprint(),
-                charter.layout(),
+        ClusterMetadata shrunk = new ClusterMetadata(
+                metadata.fingerprint(),
+                metadata.layout(),
                 new ClusterMap(map.cluster(), 2, 3, nodes, map.kernels(), map.heirs(), map.replaced()),
-                charter.keepers(),
-                charter.firstMembers(),
-                charter.tokens(),
-                charter.restoredKernels());
+                metadata.keepers(),
+                metadata.firstMembers(),
+                metadata.tokens(),
+                metadata.restoredKernels());
 
         assertThat(LocalRestore.planOf(shrunk).describe())
                 .isEqualTo("6 nodes in eu, us, with 3 replicas and 1 kernel a node");

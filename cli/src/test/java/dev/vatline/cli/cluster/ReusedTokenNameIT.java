@@ -7,7 +7,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -60,7 +60,7 @@ class ReusedTokenNameIT {
         var network = new NettyNetwork(Tls.forClient(Objects.requireNonNull(options.authority())));
         try (NettyLoop loop = NettyLoop.start("operator")) {
             new AdminClient(loop, network, List.of(cluster.nodes().getFirst().address()), options.token())
-                    .ask(new AdminRequest.Amend(new Amendment.Revoke("teller")))
+                    .ask(new AdminRequest.Amend(new MetadataChange.Revoke("teller")))
                     .join()
                     .expect(AdminReply.Done.class);
         }

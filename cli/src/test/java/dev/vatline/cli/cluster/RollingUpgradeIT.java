@@ -13,7 +13,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.StoppedReplica;
 import dev.vatline.log.store.OfflineRows;
-import dev.vatline.node.charter.Charter;
+import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,7 +96,7 @@ class RollingUpgradeIT {
     private Launcher buildNext(Launcher old) throws Exception {
         Path home = folder.resolve("next");
         var build = new ProcessBuilder(
-                "../audit/next-release/build",
+                "../testing/audit/next-release/build",
                 old.script().resolveSibling("lib").toString(),
                 home.toString());
         build.environment().put("JAVA_HOME", System.getProperty("java.home"));
@@ -121,14 +121,14 @@ class RollingUpgradeIT {
     /** The balancer may have taken a kernel off a slow node. */
     private static ClusterMap latestMap(LocalCluster cluster) {
         return cluster.nodes().stream()
-                .map(node -> Charter.decode(DataFolder.load(node.dataFolder(), Charter.FILE))
+                .map(node -> ClusterMetadata.decode(DataFolder.load(node.dataFolder(), ClusterMetadata.FILE))
                         .map())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
     }
 
     /** One end of a move that was under way may have no copy. */
-    private static List<Integer> formsOfAlarms(LocalCluster cluster, ClusterMap.Seat seat) {
+    private static List<Integer> formsOfAlarms(LocalCluster cluster, ClusterMap.ReplicaSet seat) {
         List<LocalNode> copies = seat.holders().stream()
                 .map(cluster.nodes()::get)
                 .filter(node -> DataFolder.peek(

@@ -10,7 +10,7 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.node.charter.Labels;
+import dev.vatline.node.metadata.Labels;
 import dev.vatline.node.telemetry.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;

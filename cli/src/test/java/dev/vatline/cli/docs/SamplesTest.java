@@ -37,10 +37,8 @@ class SamplesTest {
     @BeforeAll
     static void readSources() throws IOException {
         sources = new ArrayList<>();
-        try (Stream<Path> modules = Files.list(Page.REPOSITORY);
-                Stream<Path> examples = Files.list(Page.REPOSITORY.resolve("examples"))) {
-            for (Path folder : Stream.concat(modules, examples)
-                    .map(module -> module.resolve("src"))
+        try (Stream<Path> modules = Files.walk(Page.REPOSITORY, 2)) {
+            for (Path folder : modules.map(module -> module.resolve("src"))
                     .filter(Files::isDirectory)
                     .toList()) {
                 for (Path file : find(folder, ".*\\.java(\\.txt)?")) {

@@ -11,9 +11,9 @@ import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.admin.VersionReport;
-import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.load.DiskReport;
+import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.telemetry.CertificateExpiry;
 import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.TrustReport;
@@ -22,7 +22,7 @@ import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
-import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,8 +51,9 @@ final class MadeUpCluster {
                         new Address("localhost", 1 + id),
                         Standing.ACTIVE))
                 .toList();
-        List<Seat> seats = IntStream.range(0, NODES)
-                .mapToObj(id -> new Seat(id, region(id), List.of(id, neighbour(id, 1), neighbour(id, 2)), List.of()))
+        List<ReplicaSet> seats = IntStream.range(0, NODES)
+                .mapToObj(id ->
+                        new ReplicaSet(id, region(id), List.of(id, neighbour(id, 1), neighbour(id, 2)), List.of()))
                 .toList();
         return new AdminReply.Reports(
                 new ClusterMap("made-up", 1, NODES, nodes, seats),

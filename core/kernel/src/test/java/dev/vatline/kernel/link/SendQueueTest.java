@@ -1,0 +1,82 @@
+package dev.vatline.kernel.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.frame.Frame;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A link with no room, on which each frame is a bundle of its own. */
+class SendQueueTest {
+    private static final int HEAVY_FLOWS = 10;
+    private static final long LIGHT_FLOW = 99;
+
+    private final SendQueue queue = new SendQueue(64 << 10);
+    private final List<Long> flows = new ArrayList<>();
+
+    @Test
+    void heavyFlowsThatTakeTurnsFrameByFrameNeitherDelayALightOneNorOvertakeThemselves() {
+        List<Long> interleaved = new ArrayList<>();
+        for (long frame = 0; frame < 20_000; frame++) {
+            interleaved.add(frame % HEAVY_FLOWS);
+        }
+        seal(interleaved);
+        seal(List.of(LIGHT_FLOW));
+
+        assertThat(queue.hasBacklog(0)).isTrue();
+        assertThat(queue.isSharedLight()).isTrue();
+        assertThat(take(SendQueue.SHARED, false)).isEqualTo(flows.size());
+        long[] last = new long[HEAVY_FLOWS];
+        for (int left = interleaved.size(); left > 0; left--) {
+            long sequence = take(queue.next(), true);
+            int flow = flows.get((int) sequence - 1).intValue();
+            assertThat(sequence).isGreaterThan(last[flow]);
+            last[flow] = sequence;
+        }
+        assertThat(queue.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aLongBacklogThatGoesAgainDelaysNoLightFlowAndIsNotOvertakenByAHeavyOne() {
+        int backlog = 200_000;
+        flows.addAll(Collections.nCopies(backlog, 0L));
+        long cost = backlog * bundle(1).costFrom(0);
+        queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), true);
+        seal(Collections.nCopies(2000, 0L));
+        seal(List.of(LIGHT_FLOW));
+
+        assertThat(queue.isSharedLight()).isTrue();
+        assertThat(take(SendQueue.SHARED, false)).isEqualTo(flows.size());
+        LongStream.rangeClosed(1, 10).forEach(acknowledged -> queue.skip(0, bundle(acknowledged)));
+        for (long sequence = 11; sequence < flows.size(); sequence++) {
+            assertThat(take(queue.next(), true)).isEqualTo(sequence);
+        }
+        assertThat(queue.isEmpty()).isTrue();
+        assertThat(queue.cost()).isZero();
+    }
+
+    private void seal(List<Long> batch) {
+        List<Envelope> envelopes = new ArrayList<>();
+        for (long flow : batch) {
+            envelopes.add(new Envelope(1, Position.of(0, 1L + flows.size() + envelopes.size()), Fence.NONE, flow));
+            envelopes.getLast().fill(new Frame.Stranded(1));
+        }
+        queue.expect(envelopes, 0, 0, 0);
+        for (long flow : batch) {
+            flows.add(flow);
+            queue.add(queue.queueOf(flow, flows.size(), true), bundle(flows.size()));
+        }
+    }
+
+    private long take(long id, boolean isInTurn) {
+        return queue.take(id, isInTurn, (first, index) -> bundle(first).chunk(index))
+                .firstSequence();
+    }
+
+    private static Bundle bundle(long sequence) {
+        return new Bundle(sequence, 1, new byte[2], List.of());
+    }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.vatline</groupId>
+    <artifactId>vatline</artifactId>
+    <version>0.6.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>vatline-values</artifactId>
+  <description>Java values as CBOR, and references as proxies.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-wire</artifactId>
+    </dependency>
+  </dependencies>
+</project>

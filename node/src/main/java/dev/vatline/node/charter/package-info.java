@@ -1,2 +1,0 @@
-/** The charter: the cluster's map and tokens, and how the first is made. */
-package dev.vatline.node.charter;

@@ -1,0 +1,112 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.balance.VatChoice;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Carries out one kernel's orders to give vats away, and tells of every vat that leaves it, for whatever reason. */
+final class VatShedder {
+    private static final int MOST_AT_ONCE = 32;
+
+    /** A vat that was asked and has stayed cannot move, or not then. It is passed over for this long. */
+    private static final long FIXED_MILLIS = 600_000;
+
+    /** Vats that leave for the same kernel and reason, in seconds that follow each other, are told of together. */
+    private record Way(int to, String reason) {}
+
+    private record Departures(String firstName, int count) {}
+
+    private final KernelDriver driver;
+    private final Loop loop;
+    private final Consumer<ListedMove> log;
+    private final Queue<VatChoice> chosen = new ArrayDeque<>();
+    private final Set<Long> asked = new HashSet<>();
+    private final Map<Way, Departures> untold = new LinkedHashMap<>();
+    private long askedMillis;
+    private String reason = "";
+    private double sharePerSecond;
+    private double allowedShare;
+
+    VatShedder(KernelDriver driver, Loop loop, Consumer<ListedMove> log) {
+        this.driver = driver;
+        this.loop = loop;
+        this.log = log;
+    }
+
+    /** Replaces what is left of the last order. */
+    void take(ShedOrder order) {
+        if (loop.steadyMillis() - askedMillis > FIXED_MILLIS) {
+            asked.clear();
+        }
+        chosen.clear();
+        driver.tell(kernel ->
+                chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked, this::savedBytes)));
+        reason = order.reason();
+        sharePerSecond = chosen.stream().mapToDouble(VatChoice::share).sum() / ShedOrder.SECONDS;
+        allowedShare = 0;
+        tick();
+    }
+
+    /** Once a second. */
+    void tick() {
+        noteDepartures(driver.kernel().takeDepartures());
+        if (!chosen.isEmpty()) {
+            driver.tell(this::askMore);
+        }
+    }
+
+    private long savedBytes(long vat) {
+        return driver.kernel().examine(Query.of(Range.row(Space.SAVED_SIZES, vat, 0))).facts().stream()
+                .mapToLong(fact ->
+                        fact instanceof Fact.Sizes sizes ? sizes.totals().bytes() : 0)
+                .sum();
+    }
+
+    private void askMore(Kernel kernel) {
+        long underWay = kernel.moves().stream().filter(move -> !move.hasMoved()).count();
+        allowedShare = Math.min(allowedShare, 0) + sharePerSecond;
+        for (long count = underWay; count < MOST_AT_ONCE && allowedShare > 0 && !chosen.isEmpty(); count++) {
+            VatChoice choice = chosen.remove();
+            allowedShare -= choice.share();
+            askedMillis = asked.isEmpty() ? loop.steadyMillis() : askedMillis;
+            asked.add(choice.vat());
+            kernel.askToMove(choice.vat(), choice.to());
+        }
+    }
+
+    private void noteDepartures(List<VatMove> departed) {
+        for (VatMove move : departed) {
+            untold.merge(
+                    new Way(move.target(), asked.remove(move.vat()) ? reason : "it was asked for"),
+                    new Departures(move.name(), 1),
+                    (earlier, _) -> new Departures(earlier.firstName, earlier.count + 1));
+        }
+        if (departed.isEmpty()) {
+            untold.forEach((way, vats) -> log.accept(new ListedMove(
+                    loop.wallMillis(),
+                    ListedMove.Kind.VATS,
+                    vats.firstName + (vats.count == 1 ? "" : " and " + (vats.count - 1) + " more"),
+                    ClusterMetadata.show(driver.id()),
+                    ClusterMetadata.show(way.to),
+                    way.reason)));
+            untold.clear();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.log.Leadership;
+import dev.vatline.node.metadata.Self;
+import dev.vatline.node.peer.AbortedBatches;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keeper's side of the {@link AbortedBatches}. The leader saves each kernel's latest, and gives it out once that kernel has
+ * been abandoned. From then on it takes no other, so that everyone who asks gets the same answer.
+ */
+final class Notary {
+    /** The first byte of its rows among the keepers'. */
+    private static final byte ROWS = 16;
+
+    private final Loop loop;
+    private final Self self;
+    private final Fates.Post post;
+
+    private @Nullable Leadership granted;
+    private @Nullable Leadership log;
+
+    Notary(Loop loop, Self self, Fates.Post post) {
+        this.loop = loop;
+        this.self = self;
+        this.post = post;
+    }
+
+    /** It starts a moment later, when the map's new leader has told this node of every abandonment. */
+    void lead(Leadership leadership) {
+        granted = leadership;
+        loop.execute(() -> {
+            if (leadership.equals(granted)) {
+                log = leadership;
+            }
+        });
+    }
+
+    void deposed() {
+        granted = null;
+        log = null;
+    }
+
+    void take(int node, AbortedBatches aborted) {
+        if (log != null && aborted.kernel() < self.map().kernels().size() && !self.isAbandoned(aborted.kernel())) {
+            save(log, aborted);
+            log.commit(() -> tell(node, new PeerMessage.Witnessed(aborted.kernel(), aborted.term())));
+        }
+    }
+
+    void take(int node, PeerMessage.AskAbortedBatches question) {
+        if (log != null && self.isAbandoned(question.lost())) {
+            AbortedBatches aborted = saved(log, question.lost());
+            log.confirm(() -> tell(node, new PeerMessage.Testified(question.from(), aborted)));
+        }
+    }
+
+    private void save(Leadership leadership, AbortedBatches aborted) {
+        if (aborted.term() > saved(leadership, aborted.kernel()).term()) {
+            Encoder row = new Encoder();
+            aborted.write(row);
+            leadership.rows().put(rowOf(aborted.kernel()), row.finish());
+        }
+    }
+
+    private void tell(int node, PeerMessage message) {
+        post.send(node, Lane.LINKS, message, false);
+    }
+
+    private static AbortedBatches saved(Leadership leadership, int kernel) {
+        byte[] row = leadership.rows().get(rowOf(kernel));
+        return row == null ? AbortedBatches.empty(kernel) : Decoder.whole(row, AbortedBatches::read);
+    }
+
+    private static byte[] rowOf(int kernel) {
+        return new Encoder().tag(ROWS).number(kernel).finish();
+    }
+}

@@ -1,0 +1,153 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminLines;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.QuestionQueue;
+import dev.vatline.node.diagnosis.Probe.Waiter;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+
+/** Reads one consistent cut of a running cluster, as {@link Capture} explains. It blocks. */
+final class Snapshot {
+    static final int KERNELS_AT_ONCE = 8;
+    private static final int MOST_ATTEMPTS = 5;
+
+    /** Takes the rows of one attempt. The parts of several kernels are mixed. */
+    interface Reader<T> extends AutoCloseable {
+
+        void add(int kernel, AdminReply.Part part);
+
+        void finish(int kernel);
+
+        T finish();
+
+        @Override
+        default void close() {}
+    }
+
+    private final AdminClient admin;
+    private final AdminLines lines;
+    private final Waiter waiter;
+    private final long id;
+    private final Step preparation;
+    private final List<Source> sources = new ArrayList<>();
+
+    private Snapshot(AdminClient admin, Waiter waiter, long id, Step preparation) {
+        this.admin = admin;
+        lines = admin.lines();
+        this.waiter = waiter;
+        this.id = id;
+        this.preparation = preparation;
+    }
+
+    /**
+     * It starts again, with a new reader, if a leader changes before the cut is confirmed or all of a kernel's replicas lose it.
+     *
+     * @param preparation the first step, which says whether clients wait for the cut
+     * @param undo runs after each attempt that fails
+     */
+    static <T> T take(
+            AdminClient admin,
+            Waiter waiter,
+            long random,
+            Step preparation,
+            BiFunction<Long, ClusterMetadata, Reader<T>> readers,
+            Runnable undo) {
+        SplittableRandom ids = new SplittableRandom(random);
+        AdminReply.Reports reports = status(admin, waiter);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE), preparation)
+                        .take(reports, readers);
+            } catch (BackupException | UncheckedIOException e) {
+                undo.run();
+                AdminReply.Reports earlier = reports;
+                reports = status(admin, waiter);
+                if (attempt == MOST_ATTEMPTS || new Health(reports).terms().equals(new Health(earlier).terms())) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    static ClusterMetadata metadata(AdminClient admin, Waiter waiter) {
+        return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
+                .metadata();
+    }
+
+    static AdminReply.Reports status(AdminClient admin, Waiter waiter) {
+        return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
+    }
+
+    private <T> T take(AdminReply.Reports reports, BiFunction<Long, ClusterMetadata, Reader<T>> readers) {
+        try {
+            findLeaders(reports);
+            try (Reader<T> reader = readers.apply(id, cut())) {
+                return copy(sources, waiter, reader);
+            }
+        } finally {
+            sources.forEach(Source::end);
+            waiter.await(lines.close());
+        }
+    }
+
+    private ClusterMetadata cut() {
+        for (Step step : List.of(preparation, Step.CUT, Step.CONFIRM)) {
+            QuestionQueue all = new QuestionQueue(waiter::await, sources.size());
+            sources.forEach(
+                    source -> all.add(() -> source.ask(step), reply -> source.expect(reply, AdminReply.Done.class)));
+            all.run();
+        }
+        ClusterMetadata metadata = metadata(admin, waiter);
+        List<Integer> kernels = metadata.map().liveKernelIds();
+        if (!kernels.equals(sources.stream().map(source -> source.kernel).toList())) {
+            throw new BackupException("the cluster has just gained or abandoned kernels");
+        }
+        return metadata;
+    }
+
+    private void findLeaders(AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        for (ReplicaSet seat : reports.map().liveKernels()) {
+            Health.Lead lead = health.lead(seat.kernel());
+            if (lead == null) {
+                throw new BackupException("kernel " + seat.kernel() + " has no leader; see `vatline status`");
+            }
+            sources.add(new Source(lines, id, seat.kernel(), lead.node(), reports));
+        }
+    }
+
+    /** Reads sources that are ready to be read. */
+    static <T> T copy(List<Source> sources, Waiter waiter, Reader<T> reader) {
+        QuestionQueue queue = new QuestionQueue(waiter::await, KERNELS_AT_ONCE);
+        sources.forEach(source -> queue.add(source::askForPart, reply -> read(source, reply, waiter, queue, reader)));
+        queue.run();
+        return reader.finish();
+    }
+
+    /** Each kernel's next part is on its way while the last is read. */
+    private static void read(Source source, AdminReply reply, Waiter waiter, QuestionQueue queue, Reader<?> reader) {
+        AdminReply.Part part = source.takePart(reply, waiter);
+        if (part.rows().isEmpty()) {
+            reader.finish(source.kernel);
+            source.end();
+        } else {
+            queue.followUp(source.askForPart(), next -> read(source, next, waiter, queue, reader));
+            reader.add(source.kernel, part);
+        }
+    }
+
+    private static <T extends AdminReply> T askCluster(
+            AdminClient admin, Waiter waiter, AdminRequest request, Class<T> expected) {
+        return Source.expect("the cluster", waiter.await(admin.ask(request)), expected);
+    }
+}

@@ -1,0 +1,316 @@
+package dev.vatline.node.balance;
+
+import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * How busy each loop of each usable node would be under some placement, as a share of its time. A kernel's work goes where
+ * the kernel goes, so the table is right as soon as a move is decided.
+ */
+public final class LoadTable {
+    /** A move of less work than this is not worth making. */
+    static final double LEAST_WORK = 0.01;
+
+    /** What following a kernel costs, beside leading it. */
+    private static final double FOLLOWER_SHARE = 1.0 / 3;
+
+    /** The map's work for each node that checks in. Every keeper is charged, since any may come to lead. */
+    private static final double MAP_WORK_PER_NODE = 0.0001;
+
+    /** A loop is overloaded past this much of its region's mean, and {@link #LEAST_WORK} more. */
+    private static final double OVERLOADED = 1.15;
+
+    /** Evening the counts may fill a loop only this far, so that it never undoes a move for load or causes one. */
+    private static final double FULL = 1.05;
+
+    /** One loop of one node. */
+    record Slot(int node, int loop) {}
+
+    /**
+     * One node. Its figures are by loop, and for a machine of the usual speed.
+     *
+     * @param led the part of {@code work} that its own kernels' vats take
+     * @param doubt how far off {@code work} may be
+     * @param excused the part of {@code work} that may only show how machines differ
+     */
+    private record Row(
+            String region,
+            StepPrice price,
+            double slowness,
+            boolean hasBeenSlow,
+            boolean hasStayedSlow,
+            double[] work,
+            double[] led,
+            double[] doubt,
+            double[] excused) {}
+
+    private final Map<String, List<Integer>> usableByRegion;
+    private final Measurements measurements;
+    private final Set<Integer> resting;
+    private final DiskRoom room;
+    private final Map<Integer, Row> rows = new LinkedHashMap<>();
+    private final Map<String, Double> means = new HashMap<>();
+    private final Map<String, Double> ledMeans = new HashMap<>();
+
+    /** The groups that are {@code resting} must not move for load or for the counts. */
+    public LoadTable(
+            Map<String, List<Integer>> usableByRegion,
+            List<ReplicaSet> seats,
+            Measurements measurements,
+            Set<Integer> resting) {
+        this.usableByRegion = usableByRegion;
+        this.measurements = measurements;
+        this.resting = resting;
+        room = new DiskRoom(seats, measurements);
+        usableByRegion.forEach((region, nodes) -> {
+            Speeds speeds = new Speeds(nodes.stream().map(measurements::of).toList());
+            StepPrice price = new StepPrice(nodes.stream()
+                    .flatMap(node -> measurements.of(node).kernels().stream())
+                    .toList());
+            for (int node : nodes) {
+                LoadReport report = measurements.of(node);
+                rows.put(
+                        node,
+                        new Row(
+                                region,
+                                price,
+                                speeds.slowness(report),
+                                speeds.hasBeenSlow(report),
+                                speeds.hasStayedSlow(report),
+                                new double[report.loops()],
+                                new double[report.loops()],
+                                new double[report.loops()],
+                                new double[report.loops()]));
+            }
+        });
+        seats.forEach(seat -> add(seat, 1));
+        usableByRegion.forEach((region, nodes) -> {
+            means.put(region, mean(nodes, Row::work));
+            ledMeans.put(region, mean(nodes, Row::led));
+        });
+    }
+
+    public void enter(Shift shift) {
+        add(shift.seat(), -1);
+        add(shift.result(), 1);
+        room.add(shift.seat(), -1);
+        room.add(shift.result(), 1);
+    }
+
+    public DiskRoom room() {
+        return room;
+    }
+
+    /** Whether a node should be given nothing that another can take. */
+    public boolean isAvoided(int node) {
+        return row(node).hasBeenSlow;
+    }
+
+    /** That of its busiest loop. */
+    public double load(int node) {
+        return slots(node).stream().mapToDouble(this::load).max().orElseThrow();
+    }
+
+    /** Whether a change that is not for load leaves the load as well spread as it need be. */
+    public boolean allows(Shift shift) {
+        Slot gainer = slot(shift.to(), shift.seat().kernel());
+        double after = loadAfter(gainer, shift);
+        return !isResting(shift.seat())
+                && !isAvoided(shift.to())
+                && room.allows(shift)
+                && (work(shift.seat().kernel()) < LEAST_WORK || after <= FULL * mean(gainer));
+    }
+
+    /** The busiest first. */
+    List<Slot> overloaded() {
+        return rows.keySet().stream()
+                .flatMap(node -> slots(node).stream())
+                .filter(this::isOverloaded)
+                .sorted((one, other) -> Double.compare(load(other), load(one)))
+                .toList();
+    }
+
+    boolean isOverloaded(Slot slot) {
+        return sureLoad(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+    }
+
+    /** Its load, without the part that may only show how machines differ. */
+    double sureLoad(Slot slot) {
+        return load(slot) - row(slot.node).excused[slot.loop];
+    }
+
+    /** A slow node is also charged for the time that it is not there, since each call waits for that however few there are. */
+    double load(Slot slot) {
+        Row row = row(slot.node);
+        return row.slowness * row.work[slot.loop] + 1 - 1 / row.slowness;
+    }
+
+    double loadAfter(Slot slot, Shift shift) {
+        return load(slot) + slowness(slot.node) * (workOn(shift.result(), slot.node) - workOn(shift.seat(), slot.node));
+    }
+
+    /** How far its load has lately varied, either way. */
+    double doubt(Slot slot) {
+        return row(slot.node).doubt[slot.loop];
+    }
+
+    /** Of the loops in its region. */
+    double mean(Slot slot) {
+        return Objects.requireNonNull(means.get(row(slot.node).region));
+    }
+
+    /** The work of the vats in the kernels that a loop leads. */
+    double led(Slot slot) {
+        return row(slot.node).led[slot.loop];
+    }
+
+    double meanLed(Slot slot) {
+        return Objects.requireNonNull(ledMeans.get(row(slot.node).region));
+    }
+
+    /** Whether a kernel is staying where it is, and has been measured there for long enough. */
+    boolean isSettled(ReplicaSet seat) {
+        Measurements.Measured measured = measurements.kernels.get(seat.kernel());
+        return measured != null
+                && measured.isSteady()
+                && measured.node() == seat.replicas().getFirst()
+                && seat.leaving().isEmpty()
+                && seat.replicas().stream().allMatch(this::isUsable);
+    }
+
+    Slot leaderOf(ReplicaSet seat) {
+        return slot(seat.replicas().getFirst(), seat.kernel());
+    }
+
+    double slowness(int node) {
+        return row(node).slowness;
+    }
+
+    boolean hasStayedSlow(int node) {
+        return row(node).hasStayedSlow;
+    }
+
+    boolean isResting(ReplicaSet seat) {
+        return resting.contains(seat.kernel());
+    }
+
+    /** Whether a group has been measured for long enough where it is. */
+    boolean isSteady(int group) {
+        return group == ClusterMetadata.KEEPERS || measurements.isSteady(group);
+    }
+
+    /** Whether the same holds for a node, and all that it leads. */
+    boolean isKnown(int node) {
+        return measurements.isKnown(node);
+    }
+
+    boolean isUsable(int node) {
+        return rows.containsKey(node);
+    }
+
+    /** The usable nodes of a node's region, itself among them. */
+    List<Integer> regionOf(int node) {
+        return Objects.requireNonNull(usableByRegion.get(row(node).region));
+    }
+
+    Slot slot(int node, int group) {
+        return new Slot(node, ClusterMetadata.loopOf(group, row(node).work.length));
+    }
+
+    /** What a group's leader does, on a machine of the usual speed. */
+    double work(int group) {
+        if (group == ClusterMetadata.KEEPERS) {
+            return MAP_WORK_PER_NODE * measurements.nodes.size();
+        }
+        return cores(group, work -> work.whole().median());
+    }
+
+    /** The part of that which its vats take. */
+    double vatWork(int kernel) {
+        return cores(kernel, work -> work.inVats().median());
+    }
+
+    double vatDoubt(int kernel) {
+        return cores(kernel, work -> work.inVats().doubt());
+    }
+
+    /** The part of a group's work that may only show that its leader's machine is somewhat slower than most. */
+    double excusedPart(int group) {
+        Measurements.Measured measured = measurements.kernels.get(group);
+        Row row = measured == null ? null : rows.get(measured.node());
+        return measured == null || row == null || row.slowness > 1 ? 0 : 1 - row.price.surePart(measured.work());
+    }
+
+    /** The part of a group's work that falls to a node. */
+    double workOn(ReplicaSet seat, int node) {
+        return share(seat, node) * work(seat.kernel());
+    }
+
+    /** Slow nodes are meant to do nothing, so they have no part in the mean. */
+    private double mean(List<Integer> nodes, Function<Row, double[]> byLoop) {
+        List<Row> all = nodes.stream().map(this::row).toList();
+        double sum = all.stream().map(byLoop).flatMapToDouble(Arrays::stream).sum();
+        return sum
+                / Math.max(
+                        1,
+                        all.stream()
+                                .filter(row -> row.slowness == 1)
+                                .mapToInt(row -> row.work.length)
+                                .sum());
+    }
+
+    private void add(ReplicaSet seat, int sign) {
+        for (int node : seat.replicas()) {
+            if (isUsable(node)) {
+                int loop = slot(node, seat.kernel()).loop;
+                row(node).work[loop] += sign * workOn(seat, node);
+                row(node).led[loop] += seat.replicas().getFirst() == node ? sign * vatWork(seat.kernel()) : 0;
+                row(node).excused[loop] += sign * workOn(seat, node) * excusedPart(seat.kernel());
+                row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
+            }
+        }
+    }
+
+    private double doubt(int group) {
+        return cores(group, work -> work.whole().doubt());
+    }
+
+    private double cores(int group, ToIntFunction<LoadReport.Work> microsPerSecond) {
+        Measurements.Measured measured = measurements.kernels.get(group);
+        if (measured == null) {
+            return 0;
+        }
+        return microsPerSecond.applyAsInt(measured.work())
+                / 1e6
+                / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
+    }
+
+    /** How much of a group's work falls to a node. */
+    private static double share(ReplicaSet seat, int node) {
+        if (!seat.replicas().contains(node)) {
+            return 0;
+        }
+        return seat.replicas().getFirst() == node || seat.kernel() == ClusterMetadata.KEEPERS ? 1 : FOLLOWER_SHARE;
+    }
+
+    private List<Slot> slots(int node) {
+        return IntStream.range(0, row(node).work.length)
+                .mapToObj(loop -> new Slot(node, loop))
+                .toList();
+    }
+
+    private Row row(int node) {
+        return Objects.requireNonNull(rows.get(node));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.vatline.node.map;
+
+import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Placement;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Says which replicas must move to another region: for a new placement, or because theirs is gone. */
+record Crossings(MetadataDraft draft, CheckIns roll, List<String> usableRegions) {
+    /** @param regions where it may go, the best first */
+    record Crossing(int from, List<String> regions, String reason) {}
+
+    /** @param isSteady whether all its replicas are up, so that one may move only to be better placed */
+    Optional<Crossing> next(ReplicaSet seat, boolean isSteady) {
+        boolean isKeepers = seat.kernel() == ClusterMetadata.KEEPERS;
+        Placement placement = isKeepers ? Placement.SPREAD : draft.layout.placement();
+        List<String> emptiestFirst = usableRegions.stream()
+                .sorted(Comparator.comparingLong(region -> replicasIn(seat, region)))
+                .toList();
+        for (int node : seat.replicas().reversed()) {
+            String region = draft.regionOf(node);
+            boolean isGone = !usableRegions.contains(region) && !draft.isActive(node);
+            if (isGone && isKeepers) {
+                return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
+            }
+            if (isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
+                return Optional.of(new Crossing(node, emptiestFirst, "its node is being removed"));
+            }
+            // A move that waits for a silent node would never end, so it is overtaken.
+            if (!isKeepers && (seat.leaving().isEmpty() || !roll.isPresent(node)) && hasNoSuccessorNearby(seat, node)) {
+                List<String> free = emptiestFirst.stream()
+                        .filter(other -> mayFollowFrom(draft, seat, node, other))
+                        .toList();
+                if (!free.isEmpty()) {
+                    return Optional.of(new Crossing(node, free, "its node is being removed"));
+                }
+            }
+            // A silent replica goes first. It keeps its group unsteady, and its region may never be heard from again.
+            boolean mayGoHome = isSteady || isGone || !roll.isPresent(node);
+            if (placement == Placement.REGION && mayGoHome && !region.equals(seat.region())) {
+                return Optional.of(new Crossing(node, List.of(seat.region()), "the placement is region"));
+            }
+            if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > 1) {
+                List<String> unused = emptiestFirst.stream()
+                        .filter(other -> replicasIn(seat, other) == 0)
+                        .toList();
+                return Optional.of(new Crossing(node, unused, "its replicas belong in different regions"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Whether a spread kernel's replica may go to another region. The one in the kernel's own region never leaves it. A node that
+     * the kernel is leaving holds its region only while the kernel could go back to it.
+     */
+    static boolean mayFollowFrom(MetadataDraft draft, ReplicaSet seat, int node, String region) {
+        return draft.layout.placement() != Placement.REGION
+                && !draft.regionOf(node).equals(seat.region())
+                && seat.holders().stream()
+                        .filter(holder -> seat.replicas().contains(holder) || draft.isActive(holder))
+                        .noneMatch(holder -> draft.regionOf(holder).equals(region));
+    }
+
+    /** Whether a node is in a region where a group is to have no replica. */
+    static boolean isInAFreeRegion(MetadataDraft draft, ReplicaSet seat, int node) {
+        String region = draft.regionOf(node);
+        return seat.replicas().stream()
+                .noneMatch(replica -> draft.regionOf(replica).equals(region));
+    }
+
+    /** The placement is spread only once every kernel's leader has said that its voters are. */
+    void finishSpreading() {
+        if (draft.layout.placement() == Placement.SPREADING
+                && draft.liveKernels().stream()
+                        .allMatch(seat -> seat.leaving().isEmpty() && Placement.SPREAD.fits(seat, draft.nodes))) {
+            draft.layout = draft.layout.with(Placement.SPREAD);
+        }
+    }
+
+    /** Whether a node is being removed, and each running one of its region has a replica already. */
+    private boolean hasNoSuccessorNearby(ReplicaSet seat, int node) {
+        Member leaver = draft.nodes.get(node);
+        return leaver.standing() != Standing.ACTIVE
+                && draft.running(roll)
+                        .filter(other -> other.region().equals(leaver.region()))
+                        .allMatch(other -> seat.replicas().contains(other.id()));
+    }
+
+    private long replicasIn(ReplicaSet seat, String region) {
+        return seat.replicas().stream()
+                .filter(node -> draft.regionOf(node).equals(region))
+                .count();
+    }
+}

@@ -1,0 +1,116 @@
+package dev.vatline.node.map;
+
+import dev.vatline.node.access.Holders;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.map.Amender.Objection;
+import dev.vatline.node.metadata.ClusterId;
+import dev.vatline.node.metadata.Founding;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.runtime.Grant;
+import java.util.List;
+
+/** Issues, widens and revokes tokens, so that all of a {@linkplain Holders holder's} have every right that it has had. */
+record TokenChanges(MetadataDraft draft) {
+    static final int MAX_TOKENS = 10_000;
+    private static final int MAX_TOKEN_BYTES = 4096;
+    private static final int MAX_PAST_BYTES = 8 << 20;
+
+    /** A cluster never gives up its last administrator, so one with no token has never had any. */
+    void issueFirst(String digest) throws Objection {
+        if (draft.tokens.isEmpty()) {
+            issue(Founding.firstToken(digest));
+            draft.fingerprint = ClusterId.drawn(draft.fingerprint, digest);
+        } else if (draft.tokens.stream().noneMatch(token -> token.digest().equals(digest))) {
+            throw new Objection(Founding.ALREADY);
+        }
+    }
+
+    void issue(Token token) throws Objection {
+        Amender.requireLabel("a token's name", token.name());
+        Amender.requireLabel("a token's holder", token.grant().holder());
+        if (draft.tokens.contains(token)) {
+            return;
+        }
+        if (!Tokens.isDigest(token.digest())) {
+            throw new Objection("a token's digest is 64 hexadecimal digits");
+        }
+        requireSmall(token.grant());
+        for (Token other : draft.tokens) {
+            if (other.name().equals(token.name()) || other.digest().equals(token.digest())) {
+                throw new Objection("there is already a token named %s".formatted(other.name()));
+            }
+        }
+        if (draft.tokens.size() >= MAX_TOKENS) {
+            throw new Objection("a cluster can have at most %d tokens".formatted(MAX_TOKENS));
+        }
+        requireRightsOfHolder(token.grant());
+        draft.tokens.add(token);
+    }
+
+    void rekey(String oldDigest, String digest) throws Objection {
+        if (!Tokens.isDigest(digest)
+                || draft.tokens.stream().anyMatch(token -> token.digest().equals(digest))) {
+            throw new Objection("a replacement needs the digest of a new secret");
+        }
+        if (draft.tokens.stream().noneMatch(token -> token.digest().equals(oldDigest))) {
+            throw new Objection("the token has been revoked or replaced");
+        }
+        draft.tokens.replaceAll(token -> token.digest().equals(oldDigest)
+                ? new Token(token.name(), digest, token.grant(), token.expiryMillis())
+                : token);
+    }
+
+    void widen(Grant more) throws Objection {
+        Grant rights = new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder());
+        if (rights == null || draft.tokens.stream().noneMatch(token -> token.isOf(more.holder()))) {
+            throw new Objection("no token has the holder %s".formatted(Labels.printable(more.holder())));
+        }
+        Grant wider = rights.with(more);
+        requireSmall(wider);
+        draft.tokens.replaceAll(token -> token.isOf(more.holder()) ? token.withGrant(wider) : token);
+    }
+
+    void revoke(String name) throws Objection {
+        List<Token> revoked =
+                draft.tokens.stream().filter(token -> token.name().equals(name)).toList();
+        draft.tokens.removeAll(revoked);
+        draft.pastRights = new Holders(revoked, draft.pastRights).rights();
+        if (draft.tokens.stream().noneMatch(Token::administersForEver)) {
+            throw new Objection(
+                    "%s is the last token that can administer and never expires: create another first".formatted(name));
+        }
+    }
+
+    private void requireRightsOfHolder(Grant grant) throws Objection {
+        Holders holders = new Holders(draft.tokens, draft.pastRights);
+        Grant rights = holders.rightsOf(grant.holder());
+        if (rights == null) {
+            if (draft.pastRights.stream()
+                            .mapToLong(past -> past.encode().length)
+                            .sum()
+                    > MAX_PAST_BYTES) {
+                throw new Objection("the rights of past holders fill their %d bytes: use one of those holders again"
+                        .formatted(MAX_PAST_BYTES));
+            }
+        } else if (!grant.covers(rights)) {
+            throw new Objection(("this token would share the sessions and keys of one with more rights (%s):"
+                            + " give it those rights, or a new --holder")
+                    .formatted(Labels.printable(rights.describe())));
+        } else if (draft.tokens.stream()
+                .anyMatch(other -> other.isOf(grant.holder())
+                        && !holders.suspend(other)
+                        && !other.grant().covers(grant))) {
+            throw new Objection(("this token would share its sessions and keys with one that has fewer rights:"
+                            + " run `vatline token widen %s` first, or give it a new --holder")
+                    .formatted(grant.holder()));
+        }
+    }
+
+    private static void requireSmall(Grant grant) throws Objection {
+        if (grant.encode().length > MAX_TOKEN_BYTES) {
+            throw new Objection(
+                    "a token's names and methods may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package dev.vatline.simulator.replicas;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Operator;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** All of a kernel's replicas are moving when the power fails, and some of their targets get new disks. */
+class WholeMoveTest {
+    private final World world = World.plan().regions("east").nodesPerRegion(9).start();
+    private final Operator operator = new Operator(world, "east");
+    private final int kernel = 4;
+
+    @Test
+    void theMoveEndsWithNoCommandIfOneTargetHasANewDisk() {
+        List<SimulatedNode> targets = replaceDisksOfTargets(1);
+
+        assertThat(operator.health().lead(kernel)).isNotNull();
+        assertThat(world.map().kernel(kernel).leaving()).isEmpty();
+        assertThat(operator.health().nodesOnNewFolders())
+                .containsExactly(targets.getFirst().name());
+        assertThat(targets).allMatch(this::hasOpenedIt);
+    }
+
+    @Test
+    void neitherOfTwoTargetsWithNewDisksOpensTheKernelWhileItsOldNodesAreAway() {
+        List<SimulatedNode> targets = replaceDisksOfTargets(2);
+
+        assertThat(targets).noneMatch(this::hasOpenedIt);
+    }
+
+    private boolean hasOpenedIt(SimulatedNode node) {
+        return node.replicas().stream().anyMatch(replica -> replica.group() == kernel);
+    }
+
+    private List<SimulatedNode> replaceDisksOfTargets(int count) {
+        operator.awaitHealthy();
+        world.run(Duration.ofSeconds(10));
+        List<SimulatedNode> holders = world.map().kernel(kernel).replicas().stream()
+                .map(world.nodes()::get)
+                .toList();
+        holders.forEach(node -> node.delaySyncs(Duration.ofMillis(500)));
+        holders.forEach(node -> operator.amend(new MetadataChange.Drain(node.name())));
+        world.runUntil(() -> world.map().kernel(kernel).leaving().size() == 3);
+        List<SimulatedNode> targets = world.map().kernel(kernel).replicas().stream()
+                .limit(count)
+                .map(world.nodes()::get)
+                .toList();
+        world.run(Duration.ofSeconds(1));
+        world.losePower();
+        targets.forEach(SimulatedNode::destroy);
+        world.heal();
+        world.run(Duration.ofMinutes(1));
+        return targets;
+    }
+}

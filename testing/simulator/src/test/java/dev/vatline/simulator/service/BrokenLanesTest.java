@@ -1,0 +1,441 @@
+package dev.vatline.simulator.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.metadata.Quota;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
+import dev.vatline.values.directory.Move;
+import dev.vatline.values.service.ServicePolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. */
+class BrokenLanesTest {
+    interface Bank extends Remote {
+        Promise<Void> pay(int number, byte[] load);
+    }
+
+    /** What a program does with its reference after a failure. */
+    enum Habit {
+        NEVER_KEEPS,
+        DROPS,
+        OVERWRITES
+    }
+
+    interface Till extends Remote {
+        Promise<Void> keep();
+
+        Promise<Void> drop();
+
+        Promise<Void> pay(int first, int count, int bytes);
+
+        Promise<Void> keepAndPay(int count, int bytes);
+
+        Promise<Void> passTo(Till next);
+
+        Promise<Void> take(Bank lane);
+
+        Promise<Void> mendAndPay(int number);
+
+        /** Tries again at once, until the call succeeds or the tries are spent. */
+        Promise<Void> insist(Habit habit, int number, int tries);
+
+        Promise<Void> hoard(int bytes);
+    }
+
+    interface TillSteps {
+        Promise<Void> tried(Promise<Void> result, Habit habit, int number, int tries);
+    }
+
+    static final class Payer extends Durable<TillSteps> implements Till, TillSteps {
+        private @Nullable Bank kept;
+        private byte[] hoard = {};
+
+        @Override
+        public Promise<Void> keep() {
+            kept = lane();
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> drop() {
+            kept = null;
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> pay(int first, int count, int bytes) {
+            return IntStream.range(first, first + count)
+                    .mapToObj(number -> lane().pay(number, new byte[bytes]))
+                    .toList()
+                    .getLast();
+        }
+
+        @Override
+        public Promise<Void> keepAndPay(int count, int bytes) {
+            kept = lane();
+            return pay(0, count, bytes);
+        }
+
+        @Override
+        public Promise<Void> passTo(Till next) {
+            Promise<Void> taken = next.take(kept);
+            kept = null;
+            return taken;
+        }
+
+        @Override
+        public Promise<Void> take(Bank lane) {
+            kept = lane;
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> mendAndPay(int number) {
+            renew(kept);
+            return pay(number, 1, 0);
+        }
+
+        @Override
+        public Promise<Void> insist(Habit habit, int number, int tries) {
+            Bank bank = kept == null ? lane() : kept;
+            kept = habit == Habit.NEVER_KEEPS ? null : bank;
+            Promise<Void> result = bank.pay(number, new byte[0]);
+            return after(result).tried(result, habit, number, tries - 1);
+        }
+
+        @Override
+        public Promise<Void> tried(Promise<Void> result, Habit habit, int number, int tries) {
+            if (result.succeeded() || tries == 0) {
+                return result;
+            }
+            kept = habit == Habit.OVERWRITES ? lane() : null;
+            return insist(habit, number, tries);
+        }
+
+        @Override
+        public Promise<Void> hoard(int bytes) {
+            hoard = new byte[hoard.length + bytes];
+            return Promise.done();
+        }
+
+        private Bank lane() {
+            return directory().service(NAME, Bank.class, "a");
+        }
+    }
+
+    private static final String NAME = "bank";
+    private static final int TRIES = 100;
+
+    private final List<Integer> paid = new ArrayList<>();
+    private final List<Long> positions = new ArrayList<>();
+    private World world;
+    private Client client;
+    private Till till;
+
+    @ParameterizedTest
+    @EnumSource
+    void aVatThatAsksAgainAfterEachFailureReachesAServiceThatWasCreatedAgain(Habit habit) {
+        start(plan(), ServicePolicy.DEFAULT);
+        client.await(till.keep());
+        world.settle();
+        client.await(client.end(NAME));
+        world.createService(NAME, ServicePolicy.DEFAULT);
+        serve();
+
+        assertThatAllInsistWithSuccess(habit, 5);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aVatThatAsksAgainAfterEachFailureGoesOnOnceTheBacklogHasRoom(Habit habit) {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+
+        assertThatAllInsistWithSuccess(habit, 1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aVatThatAsksAgainAfterEachFailureGoesOnAfterACut(Habit habit) {
+        cutTheLane();
+
+        assertThatAllInsistWithSuccess(habit, 5);
+    }
+
+    @Test
+    void aCutLaneStaysBrokenWhileItIsHeldUntilItIsMended() {
+        cutTheLane();
+        List<Integer> before = List.copyOf(paid);
+        for (int round = 0; round < 3; round++) {
+            assertThat(failureOf(till.pay(100, 1, 0))).isEqualTo("ConnectionCut");
+            world.settle();
+        }
+        assertThat(paid).isEqualTo(before).isSorted();
+        client.await(till.mendAndPay(101));
+        client.await(till.pay(102, 1, 0));
+    }
+
+    @Test
+    void aRefusedLaneStaysBrokenWhileItIsHeldHoweverOftenItIsAskedFor() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        for (int round = 0; round < 5; round++) {
+            world.settle();
+            assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+        }
+        assertThat(paid).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Versions.V5, Versions.V6})
+    void aRefusedLaneStaysBrokenAcrossAMoveAndACrashUntilItIsLetGo(int versionOfTarget) {
+        start(plan().clusterVersion(versionOfTarget), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        world.leaderOf(0).drivers().stream()
+                .filter(driver -> driver.kernel().equals(world.kernel(0)))
+                .forEach(driver -> driver.tell(kernel -> kernel.raiseVersion(Versions.V6)));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        client.await(client.frontDesk().move(Move.to("till", 2, Move.Authority.FORCED)));
+        world.settle();
+        world.leaderOf(2).crash();
+        for (int round = 0; round < 3; round++) {
+            assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+        }
+        world.heal();
+
+        assertThat(world.kernel(2).version()).isEqualTo(versionOfTarget);
+        assertThat(paid).containsExactly(0);
+        assertThatAllInsistWithSuccess(Habit.OVERWRITES, 1);
+    }
+
+    @Test
+    void aLaneThatIsCutWhileItIsStillAPromiseStaysBrokenAsAnObject() {
+        startWithLowCaps();
+        assertThat(failureOf(till.keepAndPay(20, 8 << 10))).isEqualTo("ConnectionCut");
+        world.settle();
+
+        assertThat(failureOf(till.pay(100, 1, 0))).isEqualTo("ConnectionCut");
+        assertThat(paid).doesNotContain(100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The label ends when the vat's entry does", withExceptions = AssertionError.class)
+    void aLaneThatAVatHoldsOnlyInAMessageToItselfStaysBroken() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        client.await(till.passTo(till));
+        world.settle();
+
+        assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+    }
+
+    @Test
+    void aClientsRefusedLaneStaysBrokenWhileOneOfItsResultsIsHeld() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Bank first = client.service(NAME, Bank.class, "a");
+        Bank held = client.await(client.service(NAME, Bank.class, "a"));
+        var _ = first.pay(0, new byte[0]);
+        assertThat(failureOf(first.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(first);
+        for (int round = 0; round < 3; round++) {
+            world.settle();
+            Bank again = client.service(NAME, Bank.class, "a");
+            assertThat(failureOf(again.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+            assertThat(failureOf(held.pay(3, new byte[0]))).isEqualTo("ServiceFull");
+            client.release(again);
+        }
+
+        assertThat(paid).containsExactly(0);
+    }
+
+    @Test
+    void aClientsRefusedLaneRunsNoCallOnAResultWhoseObjectWasReleased() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Bank result = client.service(NAME, Bank.class, "a");
+        Bank object = client.await(result);
+        var _ = object.pay(0, new byte[0]);
+        assertThat(failureOf(object.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(object);
+        world.settle();
+
+        assertThat(failureOf(result.pay(2, new byte[0]))).isNotEmpty();
+        assertThat(paid).containsExactly(0);
+    }
+
+    @Test
+    void aKeyedRetryThroughALookupGetsItsFirstAnswerAfterAnotherCallerWasRefused() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        var process = world.clientProcess("named", "east", options -> options.named("n"));
+        assertThat(failureOf(payOnce(process.client()))).isEmpty();
+        Bank other = client.await(client.lookup(NAME, Bank.class));
+        var _ = other.pay(1, new byte[0]);
+        assertThat(failureOf(other.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+        world.settle();
+
+        Promise<Void> retry = payOnce(process.restart());
+        world.runUntil(retry::isSettled);
+        assertThat(retry.failure()).isEmpty();
+        assertThat(paid).containsExactly(0, 1);
+    }
+
+    @Test
+    void aClientThatAlwaysHasAResultOfServiceReachesAServiceThatWasCreatedAgain() {
+        start(plan(), ServicePolicy.DEFAULT);
+        Bank bank = client.await(client.service(NAME, Bank.class, "a"));
+        client.await(client.end(NAME));
+        world.createService(NAME, ServicePolicy.DEFAULT);
+        serve();
+        for (int tries = 0;
+                tries < TRIES && !failureOf(bank.pay(0, new byte[0])).isEmpty();
+                tries++) {
+            Bank next = client.service(NAME, Bank.class, "a");
+            client.release(bank);
+            bank = next;
+        }
+
+        assertThat(paid).containsExactly(0);
+    }
+
+    @Test
+    void aLaneKeepsItsOrderAndItsPositionsRiseAfterARestore(@TempDir Path folder) {
+        start(plan(), ServicePolicy.DEFAULT);
+        client.await(till.keep());
+        var _ = till.pay(0, 50, 0);
+        client.awaitSaved();
+        Restore backup = Backups.take(world, folder);
+        serve();
+        client.await(till.pay(50, 50, 0));
+        long highest = positions.getLast();
+        paid.clear();
+
+        world = plan().seed(2).startingAt(world.now()).restoring(backup).start();
+        client = world.client("east");
+        till = client.lookup("till", Till.class);
+        serve();
+        client.await(till.pay(50, 1, 0));
+
+        assertThat(paid).isEqualTo(IntStream.rangeClosed(0, 50).boxed().toList());
+        assertThat(positions.getLast()).isGreaterThan(highest);
+        assertNothingIsLeft();
+    }
+
+    @Test
+    void aFullVatCanCallALaneAndLetItGo() {
+        start(plan(), ServicePolicy.DEFAULT);
+        serve();
+        client.await(till.hoard(256 << 10));
+        limit("till", 128 << 10);
+        assertThat(failureOf(till.hoard(1 << 10))).isEqualTo("OverQuota");
+        client.await(till.pay(0, 3, 0));
+
+        assertThat(paid).containsExactly(0, 1, 2);
+        assertNothingIsLeft();
+    }
+
+    private static Promise<Void> payOnce(Client caller) {
+        Bank bank = caller.await(caller.lookup(NAME, Bank.class));
+        return caller.once("key", () -> bank.pay(0, new byte[0]));
+    }
+
+    private void startWithLowCaps() {
+        Caps low = new Caps(8 << 10, 16 << 10, Long.MAX_VALUE, 50_000, 100_000);
+        start(plan().settings(Settings.DEFAULT.with(low)), ServicePolicy.DEFAULT);
+        serve();
+    }
+
+    private void cutTheLane() {
+        startWithLowCaps();
+        client.await(till.keep());
+        world.settle();
+        assertThat(failureOf(till.pay(0, 20, 8 << 10))).isEqualTo("ConnectionCut");
+        world.settle();
+    }
+
+    private void assertThatAllInsistWithSuccess(Habit habit, int callers) {
+        paid.clear();
+        List<Promise<Void>> results = IntStream.range(0, callers)
+                .mapToObj(number -> till.insist(habit, number, TRIES))
+                .toList();
+
+        assertThat(results).map(this::failureOf).containsOnly("");
+        assertThat(paid).hasSize(callers).doesNotHaveDuplicates();
+        assertNothingIsLeft();
+    }
+
+    private void assertNothingIsLeft() {
+        client.await(till.drop());
+        world.settle();
+        assertThat(LanesTest.labelsIn(world)).isZero();
+    }
+
+    private void limit(String vat, int bytes) {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Limit(new Quota(vat, bytes)))))
+                .expect(AdminReply.Done.class);
+        world.run(Duration.ofSeconds(1));
+    }
+
+    private static Plan plan() {
+        return World.plan().regions("east");
+    }
+
+    private void start(Plan plan, ServicePolicy policy) {
+        world = plan.start();
+        client = world.client("east");
+        world.createService(NAME, policy);
+        till = client.await(
+                client.create("till", Till.class, Blueprint.of(Payer.class).onKernel(0)));
+    }
+
+    private void serve() {
+        Client process = world.client("east");
+        process.serve(NAME, Bank.class, (number, _) -> {
+            paid.add(number);
+            positions.add(process.lanePosition().number());
+            return Promise.done();
+        });
+    }
+
+    private String failureOf(Promise<?> result) {
+        world.runUntil(result::isSettled);
+        return result.failure().map(Failure::type).orElse("");
+    }
+}
