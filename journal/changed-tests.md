@@ -756,7 +756,7 @@ These verdicts replace those above for the same tests. They are by the changes' 
 | The random runs' operator and new folders | A run that is held up accepts only in `WholeMoveTest`'s case. An operator's own change also does if new folders could be most of a group |
 | `BusyClusterTest` and `FloodTest` in regions of one node | Both first forms run with their first bounds. The flood that pauses is expected to fail there |
 | `SavedSpreadTest.aCallerThatComes*` | New. Calls meet a migration, with a client's usual patience |
-| `TurnSizeTest.andInStepsAsShort*` | The first bound of 2,500 rows is back, and is expected to fail |
+| `TurnSizeTest.theRepliesToALargeTurnTakeStepsAsShortAsItsOwn` | The first bound of 2,500 rows is back, and is expected to fail |
 | `UntypedRecordsTest` | A namesake cannot be migrated again, since its bytes are those of a stranger's class. It must be read until a migration, and kept after it. The expected failure for a result now demands the amount too |
 
 Only two of the three mutants are tests. A kernel that is steadily busy still gets 5 ms. "Most of a group" counts the new folders of the whole cluster.
@@ -772,7 +772,7 @@ These verdicts are by readers who did not write the changes, unless it says othe
 | `EarlyRequestsTest` demands that the calls behind a waiting retry run in order, where it had them fail | Stricter on loss and order. Several cases no longer bound the answer's wait |
 | Its cases of a plain call that passes a decision, and of a crash after an answer. `IdentityHashesTest.keysThatAreMadeOf*` | **Weaker.** Each passed under a fix that was undone, and is expected to fail |
 | `StalledLinkTest.itDoesSoBefore*` calls the check of links itself | Narrower: nothing shows that `status` calls it |
-| `AuditLogTest.aHoldersEntries*` skips 31 days. `MisleadingReportsTest.soItIsInTheList*` | As strict |
+| `AuditLogTest.aHoldersEntries*` skips 31 days. `MisleadingReportsTest.theListShowsATraceAsUnfinishedWhileItsOneWayCallRests` | As strict |
 | `ServiceListTest` demands exact lists from the command | Stricter, but it has no node of 0.4.0 |
 | `RehearsalTest` ignores what other threads initialize, which failed it once | By its author: a turn's overflow cannot reach those |
 

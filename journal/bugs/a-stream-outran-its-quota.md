@@ -10,6 +10,6 @@ Found by: an independent test of quotas, on a real node.
 
 **Not chosen.** Settling the vat's own entry at once would be wrong if another holder of the resolver had decided first. Counting every link would stop a producer that keeps none.
 
-**Cost.** A lookup for each link. Nothing is stored, so a new leader misses the links that are behind the mail which it finds. `FullVatTest.soItDoesIfItsKernelRestarts*` is expected to fail.
+**Cost.** A lookup for each link. Nothing is stored, so a new leader misses the links that are behind the mail which it finds. `FullVatTest.aGrowingStreamStopsAtTheQuotaThoughItsKernelRestarts` is expected to fail.
 
 **Tests.** `FullVatTest.aStreamThat*`.

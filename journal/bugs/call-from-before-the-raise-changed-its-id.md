@@ -10,4 +10,4 @@ Found by: a model that read the fix for [later calls](restore-misreported-calls-
 
 **Cost.** One small row for each kernel.
 
-**Test.** `RestoredClientsTest.soDoesOneThatWasSentBefore*`, `equalOneWayCalls*`.
+**Test.** `RestoredClientsTest.aCallFromBeforeTheRaiseComesAgainWithTheSameId`, `equalOneWayCalls*`.

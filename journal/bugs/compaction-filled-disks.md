@@ -10,4 +10,4 @@ Found by: an independent test of storage.
 
 **Test.** `RocksCheckpointTest.noCompactionNeedsRoomForMostOfTheRows`.
 
-**Still open.** The newest checkpoints and the first level are compacted in one step, which can be more than a tenth of a small disk: `RocksCheckpointTest.norIfTheyCameInAFewLargeWrites`.
+**Still open.** The newest checkpoints and the first level are compacted in one step, which can be more than a tenth of a small disk: `RocksCheckpointTest.aFewLargeWritesAreCompactedWithoutRoomForMostOfTheRows`.

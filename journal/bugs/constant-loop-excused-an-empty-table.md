@@ -10,4 +10,4 @@ Found by: an independent test of [the last fix for loops](loops-and-inner-classe
 At first anything that was made from a parameter counted, and a second test showed the same wrong payment with `Map.of("*", limit)`. Now what is not known to be a part is refused.
 A third showed it with `i <= given.size()`, so the loop's condition must also be one that an empty parameter fails at once.
 
-**Tests.** `FirstValuesTest.aLoopDoesNotStandFor*`, `norDoesOneStandFor*` and `aLoopStandsOnlyFor*`.
+**Tests.** `FirstValuesTest.aLoopDoesNotStandFor*`, `noLoopStandsForALoopOverWhatIsMadeFromAParameter` and `aLoopStandsOnlyFor*`.

@@ -19,4 +19,4 @@ Before the echo a newcomer is not heard, and gets no introduction. So the gate s
 
 **Cost.** That round trip, on the first connections from a restarted node to each peer that knew its predecessor.
 
-**Tests.** `TwinsTest.norDoesItIfTheDeadOnesClockWasAhead` and `aSuccessorThatIsHeardOnly*`, and `IncarnationsTest.onlyAnAnswer*`.
+**Tests.** `TwinsTest.aLateHelloOfADeadProcessWithAFastClockDoesNotEndItsSuccessor` and `aSuccessorThatIsHeardOnly*`, and `IncarnationsTest.onlyAnAnswer*`.

@@ -10,4 +10,4 @@ Found by: an independent test of `abandon` on real nodes.
 
 **Test.** `StartDuringALossTest.aNamedSessionIsResumedWhileItsNamesShardIsDown`.
 
-**What that missed.** An independent test of the fix found that the search skipped retired kernels, which still serve their sessions. It now skips only abandoned kernels and aliases: `soIsOneInARetiredKernel`.
+**What that missed.** An independent test of the fix found that the search skipped retired kernels, which still serve their sessions. It now skips only abandoned kernels and aliases: `aNamedSessionInARetiredKernelIsResumedWhileItsNamesShardIsDown`.

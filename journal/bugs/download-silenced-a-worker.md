@@ -10,4 +10,4 @@
 
 A second test found that heartbeats still waited, with all other requests, while the client asked whether the kernel still had a callback that it was passing again. Now they pass that wait.
 
-**Test.** `ServiceAttemptsIT.norIsItDuringASlowDownload` and `SlowLinkTest.aWorkerStaysAlive*`.
+**Test.** `ServiceAttemptsIT.aWorkerIsNotTakenForDeadDuringASlowDownload` and `SlowLinkTest.aWorkerStaysAlive*`.

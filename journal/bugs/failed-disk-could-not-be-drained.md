@@ -8,4 +8,4 @@ Found by: an independent test of storage.
 
 **Fix.** A drain always overtakes a move. If its node answers, the replica stays in its region.
 
-**Test.** `FailedDiskDrainTest.soIsOneWhoseDiskFailsEveryWrite`.
+**Test.** `FailedDiskDrainTest.aNodeWhoseDiskFailsEveryWriteIsDrained`.

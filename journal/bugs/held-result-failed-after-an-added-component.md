@@ -8,4 +8,4 @@ Found by: an independent test of upgrades, on real nodes.
 
 **Fix.** A record of no known class may lack a component, if it has exactly those that its reader's class once had in the same form.
 
-**Test.** `UntypedRecordsTest.soMayOneThatCameAsAResult*`.
+**Test.** `UntypedRecordsTest.aResultThatCameBeforeAComponentWasAddedMayLackIt`.

@@ -9,4 +9,4 @@ Found by: an independent test of ordinary programs, on real nodes. No release ha
 **Still open.** A fix gave tables a hash of identities, and the program a stable one, if the method kept nothing and its class equalled no other. An independent test then found maps that lost their keys: another method had kept the hash, or `super.equals` made two classes equal.
 It was undone, since a slow turn is the lesser harm.
 
-**Tests.** `IdentityHashesTest.aTableFindsAKey*`. `keysThatAreMadeOf*` and `norDoTheyIfTheyKeep*` are expected to fail.
+**Tests.** `IdentityHashesTest.aTableFindsAKey*`. `keysThatAreMadeOf*` and `keysThatKeepTheirIdentitiesHashesDoNotCollideInATable` are expected to fail.

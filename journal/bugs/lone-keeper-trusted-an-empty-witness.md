@@ -9,4 +9,4 @@ Found by: an independent test on real nodes.
 **Fix.** A node on a [new folder](../folder-ids.md) does not count until that is accepted. So after a replaced disk, a restart of the map's node waits for `nodes accept`.
 Cluster version 4 has [a rule of its own](empty-witness-at-version-four.md).
 
-**Tests.** `ForgottenPastTest.norByAWitnessWhose*` and `aWitnessOnAReplacedDisk*`.
+**Tests.** `ForgottenPastTest.anOldMapIsNotClearedByAWitnessWhoseVolumeIsNotMounted` and `aWitnessOnAReplacedDisk*`.

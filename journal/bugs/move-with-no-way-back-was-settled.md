@@ -14,4 +14,4 @@ Found by: an independent tester (a model), on real nodes.
 **Left.** With no way back, the kernel runs on the wrong folders. If those are swapped before its old nodes return, it waits until they are put back. Only the keepers know of the doubt, so a cure would have each
 hand-over in a kernel's log wait for them, and would still miss a target that restarts just after their word. `itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode` is expected to fail.
 
-**Tests.** `WrongFolderTest.soItDoesWhileOneOfItsOldNodesIsDown` and `aMoveThatCannotGoBackYetDoesNotEnd`.
+**Tests.** `WrongFolderTest.aMoveToWrongFoldersGoesBackWhileOneOfItsOldNodesIsDown` and `aMoveThatCannotGoBackYetDoesNotEnd`.

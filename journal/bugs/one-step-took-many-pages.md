@@ -8,4 +8,4 @@ Found by: the random runs (`sim --abandon --spread`).
 
 **Fix.** A page ends its step, and a step releases 256 frames at most.
 
-**Test.** `BacklogsTest.soItDoesInStepsThatAreAsLongAsANodes`.
+**Test.** `BacklogsTest.relayedCallsAreStrandedInStepsThatAreAsLongAsANodes`.

@@ -8,4 +8,4 @@ Found by: an independent test of storage.
 
 **Fix.** A store that has been full for three seconds of one checkpoint counts as a stalled disk. A leader then hands over if another voter can lead, and a follower reports a hung disk.
 
-**Test.** `StalledCheckpointTest.norDoesALongOneBesideTwoSoundReplicas`.
+**Test.** `StalledCheckpointTest.aLongStallBesideTwoSoundReplicasStopsNoCommitForLong`.

@@ -8,4 +8,4 @@ Found by: an independent test of [that reserve](a-failed-call-stopped-a-full-vat
 
 **Fix.** Once that bound passes the reserve, the kernel weighs the kept calls themselves. [Quotas](../quotas.md#what-a-full-vat-does) has the method.
 
-**Tests.** `FullVatTest.timersDoNotUseUp*`, `besideTimers*` and `aRestartGivesNoNewReserve`. `norDoesItBesideManyTimers` is expected to fail. So are `*StopAtTheQuota` for failed calls, since the reserve is larger than a small quota.
+**Tests.** `FullVatTest.timersDoNotUseUp*`, `besideTimers*` and `aRestartGivesNoNewReserve`. `aRestartBesideManyTimersGivesNoNewReserve` is expected to fail. So are `*StopAtTheQuota` for failed calls, since the reserve is larger than a small quota.

@@ -8,4 +8,4 @@ Found by: an independent test on real nodes.
 
 **Fix.** A node that starts without them saves the map again.
 
-**Tests.** `FillingDiskTest.soIsOneWhoseMapAnEarlierReleaseSaved`.
+**Tests.** `FillingDiskTest.aFullDiskWhoseMapAnEarlierReleaseSavedIsFreedOfReplicasThatHaveLeft`.

@@ -8,4 +8,4 @@ Found by: a model that read the code.
 
 **Fix.** Those are in its pages too, which overflow to temporary files. So are the stranded positions that such frames become.
 
-**Test.** `LimitsOfAbandoningTest.norAnyForEachCallThatWaitsBehindALostOne`.
+**Test.** `LimitsOfAbandoningTest.aSurveyNeedsNoMemoryForEachCallThatWaitsBehindALostOne`.

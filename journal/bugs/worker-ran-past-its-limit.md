@@ -10,4 +10,4 @@
 
 It came back once overruns were reported under every policy, since a worker counted that notice as a call that had ended.
 
-**Test.** `WorkersTest.soItDoesWhileOtherLanes*` and `ServiceAttemptsIT.aMethodThatOutlastsItsTimeoutKeepsItsPlace`
+**Test.** `WorkersTest.aStageKeepsItsPlaceWhileOtherLanesHaveCalls` and `ServiceAttemptsIT.aMethodThatOutlastsItsTimeoutKeepsItsPlace`

@@ -25,7 +25,7 @@ test("eight POSTs at once get a long list of records", async () => {
   }
 });
 
-test("so do eight sockets", async (t) => {
+test("eight sockets at once get a long list of records", async (t) => {
   const lengths = range(8).map(async () => (await session(t).lookup("play-0").lines(LINES)).length);
   assert.deepEqual(await Promise.all(lengths), Array(8).fill(LINES));
 });

@@ -22,7 +22,7 @@ if (ring === "call") {
     await isAnswered(added);
   });
 } else if (ring === "step") {
-  test("so does one that waits for a vat's step, which waits for such an answer", async (t) => {
+  test("a call gets an answer though it waits for a step, which waits for a later call", async (t) => {
     const root = session(t).lookup("play-0");
     const play = await root.fresh();
     class Picker extends RpcTarget {
@@ -34,7 +34,7 @@ if (ring === "call") {
     await isAnswered(play.add(root.certaintyOfTelling(new Picker(), 1)));
   });
 } else {
-  test("so does a call to JavaScript whose argument waits for another call to that object", async (t) => {
+  test("a call to JavaScript is answered though its argument waits for another to that object", async (t) => {
     const root = session(t).lookup("play-0");
     const play = await root.fresh();
     const own = await play.echo(new Recorder());

@@ -27,7 +27,7 @@ test("a call that holds back the answer that it needs fails, and later calls run
   assert.deepEqual([...(await play.items())], ["later"]);
 });
 
-test("so does one that holds it back through other calls", async (t) => {
+test("a call that holds back its answer through other calls fails", async (t) => {
   const vats = session(t);
   const root = vats.lookup("play-0");
   const [ann, bob, cy] = [await root.fresh(), await root.fresh(), await root.fresh()];

@@ -31,7 +31,7 @@ test("a failure that JavaScript never looked at goes to the operator's list", as
   assert.deepEqual(mine().sort(), ["ignored at the end", "ignored early", "ignored in a batch", "ignored in a chain"]);
 });
 
-test("so does one that it waited for, but gave up before it came", async (t) => {
+test("a failure that JavaScript gave up waiting for goes to the list", async (t) => {
   const play = await session(t).lookup("play-0").fresh();
   /** @type {((error: Error) => void) | undefined} */
   let reject;

@@ -80,7 +80,7 @@ class ServiceAttemptsIT extends OnThreeNodes {
     @ExpectedToFail(
             value = "the nodes that have no posts take the majority away",
             withExceptions = AssertionError.class)
-    void soItDoesIfAllNodesAreStoppedAtOnce() throws Exception {
+    void aSlowPostIsAwaitedThoughAllNodesAreStoppedAtOnce() throws Exception {
         try (Client client = connect()) {
             var paid = client.future(client.lookup("bank", Bank.class).pay());
             HttpExchange post = posts.take();
@@ -238,7 +238,7 @@ class ServiceAttemptsIT extends OnThreeNodes {
     }
 
     @Test
-    void norIsItDuringASlowDownload() throws Exception {
+    void aWorkerIsNotTakenForDeadDuringASlowDownload() throws Exception {
         checkAScanOverASlowLink(1_000_000, 0);
     }
 

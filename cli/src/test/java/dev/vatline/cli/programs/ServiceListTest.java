@@ -40,7 +40,7 @@ class ServiceListTest {
     }
 
     @Test
-    void soTheyAreWhileAKernelIsDown() {
+    void servicesAreListedWhileAKernelIsDown() {
         List<List<String>> byKernel = client.await(client.frontDesk().servicesByKernel()).stream()
                 .map(part -> client.await(part))
                 .toList();

@@ -158,7 +158,7 @@ class BacklogsTest {
     }
 
     @Test
-    void soItDoesInStepsThatAreAsLongAsANodes() {
+    void relayedCallsAreStrandedInStepsThatAreAsLongAsANodes() {
         relayManyCalls();
         Machine machine = withinBudget(2);
 

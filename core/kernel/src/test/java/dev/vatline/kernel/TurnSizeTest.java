@@ -169,13 +169,13 @@ class TurnSizeTest {
     }
 
     @Test
-    void soAreItsRecipientsPackets() {
+    void theRecipientsOfALargeTurnTakeTheirPacketsInShortSteps() {
         takeRepliesWithin(5000);
     }
 
     @Test
     @ExpectedToFail(value = "a packet is taken in one step", withExceptions = AssertionError.class)
-    void andInStepsAsShortAsTheTurns() {
+    void theRepliesToALargeTurnTakeStepsAsShortAsItsOwn() {
         takeRepliesWithin(2500);
     }
 

@@ -205,7 +205,7 @@ class LossReachTest {
     }
 
     @Test
-    void andACallThatThenReachesAnOldOneGetsItsAnswer() {
+    void aCallThatReachesAnOldObjectAfterTheLastRepairGetsItsAnswer() {
         Event call = called("m1", ACCOUNT, P);
         Step answer = at("bank", 170, got("m1", ACCOUNT), new Event.Returned("m1", new Result.Data("done")));
 

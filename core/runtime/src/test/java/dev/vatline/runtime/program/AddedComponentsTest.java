@@ -72,7 +72,7 @@ class AddedComponentsTest {
     }
 
     @Test
-    void norCanAMigrationUseOne() {
+    void aMigrationCannotUseAClock() {
         byte[] next = Jars.compile(source(", Instant n", migration("new Row(old.cents(), Instant.now())"), ""));
 
         assertThat(app.upgrade(next, true)).singleElement().asString().contains("each reading would give another");

@@ -114,7 +114,7 @@ class FirstValuesTest {
             A(Map<Long, Long> given) { for (var x : given.entrySet()) n.put(x.getKey(), x.getValue()); } | true
             A(List<Long> given) { for (int i = 0; i < given.size(); i++) n.put(given.get(i), 5L); } | true
             """)
-    void norDoesOneStandForALoopOverWhatIsMadeFromAParameter(String constructors, boolean isEnough) {
+    void noLoopStandsForALoopOverWhatIsMadeFromAParameter(String constructors, boolean isEnough) {
         aLoopStandsOnlyForLoopsOverParameters(constructors, isEnough);
     }
 

@@ -52,7 +52,7 @@ class IdentityHashesTest {
     }
 
     @Test
-    void soItIsInALibrary() {
+    void aLibraryHashesAConstantByItsName() {
         assertHashedByName(
                 GUAVA, "com.google.common.base.Objects.hashCode(x, com.google.common.collect.ImmutableSet.of(x, 1))");
         assertHashedByName(LANG, "new org.apache.commons.lang3.builder.HashCodeBuilder().append(x).toHashCode()");
@@ -68,7 +68,7 @@ class IdentityHashesTest {
                 "HashMultiset.create(List.of(x))",
                 "ImmutableTable.of(1, x, x)"
             })
-    void soItIsByAClassBesideALibrarysCollections(String value) {
+    void aClassBesideALibrarysCollectionsHashesAConstantByItsName(String value) {
         assertHashedByName(GUAVA, "com.google.common.collect." + value + ".hashCode()");
         assertThat(run(
                         GUAVA,
@@ -131,7 +131,7 @@ class IdentityHashesTest {
                 "Map.of(x, 1, x, 2)",
                 "Stream.of(x, x).collect(Collectors.toMap(_ -> 1, it -> it))"
             })
-    void norDoesTheMessageAboutARepeatedItem(String making) {
+    void theMessageAboutARepeatedItemShowsNoIdentity(String making) {
         assertThat(run(
                         List.of(),
                         "Object x = new int[0]; try { " + making
@@ -176,7 +176,7 @@ class IdentityHashesTest {
 
     @Test
     @ExpectedToFail(value = "A hash that is kept could be used for anything", withExceptions = AssertionError.class)
-    void norDoTheyIfTheyKeepTheirHashes() {
+    void keysThatKeepTheirIdentitiesHashesDoNotCollideInATable() {
         assertThat(comparisonsAmongAThousand("kept == 0 ? kept = Objects.hash(from, to) : kept"))
                 .isLessThan(1000);
     }

@@ -174,7 +174,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void norIsOneWhoseSenderNamedNoClass() {
+    void aRecordWhoseSenderNamedNoClassIsNotMigratedAsAnother() {
         switchAt(100, CENTS);
         bench.namingClasses(false).ask(object, "keep", new Quote(500));
 
@@ -182,7 +182,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void norIsOneWhoseClassHasTheSameSimpleName() {
+    void aRecordIsNotMigratedAsAnotherWithTheSameSimpleName() {
         switchAt(100, CENTS);
         bench.ask(object, "keep", new Money(500));
 
@@ -219,7 +219,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void soMayOneThatCameAsAResultBeforeThatWasAdded() {
+    void aResultThatCameBeforeAComponentWasAddedMayLackIt() {
         bench.ask(object, "keepResult", oldQuote());
         switchAt(100, WITH_FEE);
 

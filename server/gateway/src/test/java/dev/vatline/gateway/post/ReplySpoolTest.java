@@ -39,7 +39,7 @@ class ReplySpoolTest {
     }
 
     @Test
-    void soItIsIfTheDiskFillsInTheMiddleOfAWrite() throws Exception {
+    void aReplyIsReadThoughTheDiskFillsInTheMiddleOfAWrite() throws Exception {
         try (var file = Files.newByteChannel(folder.resolve("reply"), CREATE, READ, WRITE)) {
             var small = (SeekableByteChannel)
                     Proxy.newProxyInstance(null, new Class<?>[] {SeekableByteChannel.class}, (_, method, arguments) -> {

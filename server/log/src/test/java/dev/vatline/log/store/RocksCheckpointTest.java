@@ -112,7 +112,7 @@ final class RocksCheckpointTest {
     @ExpectedToFail(
             value = "a new write and the first level are compacted in one step",
             withExceptions = AssertionError.class)
-    void norIfTheyCameInAFewLargeWrites() throws InterruptedException {
+    void aFewLargeWritesAreCompactedWithoutRoomForMostOfTheRows() throws InterruptedException {
         assertCompactionsAreSmall(3);
     }
 

@@ -69,7 +69,7 @@ class DrainsAfterALossTest {
 
     @Test
     @ExpectedToFail(value = "the map lists only its latest changes", withExceptions = AssertionError.class)
-    void soItDoesAfterManyOtherChanges() {
+    void anInterruptedDrainRetiresItsShareAfterManyOtherChanges() {
         drain("west-1");
         // The drain stays listed until a later entry has its second copy.
         makeManyChanges();

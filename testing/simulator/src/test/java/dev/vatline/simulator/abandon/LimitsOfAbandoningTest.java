@@ -162,7 +162,7 @@ class LimitsOfAbandoningTest {
 
     /** These calls have 40 MB. The survey's first two MiB of pages are in the heap, and so is a part of a kernel's rows. */
     @Test
-    void norAnyForEachCallThatWaitsBehindALostOne() {
+    void aSurveyNeedsNoMemoryForEachCallThatWaitsBehindALostOne() {
         Site.Book ann = site.book("ann", 0);
         Site.Book giver = site.book("giver", 2);
         site.client.await(giver.keep(site.book("book", 1)));

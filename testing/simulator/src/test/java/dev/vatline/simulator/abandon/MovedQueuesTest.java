@@ -61,7 +61,7 @@ class MovedQueuesTest {
 
     @Test
     @ExpectedToFail(value = "a promise stays in the kernel that made it", withExceptions = AssertionError.class)
-    void soDoesOneThatWasAlreadyWaiting() {
+    void aReadThatWasWaitingAtTheMoveGetsTheNextEntry() {
         Site site = Site.small();
         Hub hub = hubInTheSouth(site.client);
         var early = hub.postings(Feed.Position.START);
@@ -80,7 +80,7 @@ class MovedQueuesTest {
 
     @Test
     @ExpectedToFail(value = "its promise is forwarded to one in that kernel", withExceptions = AssertionError.class)
-    void norDoesItIfTheFeedWasReadThere() {
+    void aWaitingReadDoesNotNeedAKernelWhereItsFeedWasRead() {
         loseAVisitedKernel(true);
     }
 

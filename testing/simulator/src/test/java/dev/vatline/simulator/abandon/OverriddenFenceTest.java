@@ -69,7 +69,7 @@ class OverriddenFenceTest {
     @ExpectedToFail(
             value = "a skipped position neither passes nor counts as lost",
             withExceptions = AssertionError.class)
-    void soItDoesIfAnOverrideGivesUpTheCallBeforeIt() {
+    void aCallGetsAnOutcomeIfAnOverrideGivesUpTheCallBeforeIt() {
         overrideTheSender();
         abandonTheKernelBetween();
 

@@ -43,7 +43,7 @@ class StartDuringALossTest {
     }
 
     @Test
-    void soIsOneInARetiredKernel() {
+    void aNamedSessionInARetiredKernelIsResumedWhileItsNamesShardIsDown() {
         String name = site.nameInShard(2);
         String book = site.nameInShard(0);
         site.book(book, 0);

@@ -229,7 +229,7 @@ class CutTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void soItDoesIfAKernelsOnlyReplicaRestartsFromALaterCheckpoint() {
+    void aBackupEndsThoughAKernelsOnlyReplicaRestartsFromALaterCheckpoint() {
         World world = World.plan()
                 .regions("east")
                 .replicas(1)

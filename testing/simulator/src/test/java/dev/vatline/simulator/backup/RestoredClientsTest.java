@@ -108,7 +108,7 @@ class RestoredClientsTest {
     }
 
     @Test
-    void soDoesOneThatWasSentBeforeTheVersionWasRaised() {
+    void aCallFromBeforeTheRaiseComesAgainWithTheSameId() {
         assertKeepsItsId(Versions.V5);
     }
 
@@ -149,7 +149,7 @@ class RestoredClientsTest {
     }
 
     @Test
-    void norIsOneThatIsPipelinedOnItsResult() {
+    void aCallOnTheResultOfOneWhoseObjectIsGoneIsNotSaidNotToHaveRun() {
         World world = World.plan().regions("east").start();
         Client client = world.client("east");
         Deferred<Bank> later = client.newPromise();
@@ -170,7 +170,7 @@ class RestoredClientsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"unnamed", "named", "service"})
-    void norIsOneOnTheAnswerOf(String kind) {
+    void aCallOnARestoredClientsAnswerIsNotSaidNotToHaveRun(String kind) {
         World world = World.plan().regions("east").start();
         Client client = kind.equals("named") ? named(world) : world.client("east");
         Payer payer = client.export(Payer.class, payer(client));
@@ -192,7 +192,7 @@ class RestoredClientsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norIsOneOnACallThatIsRefusedTheSecondTime(boolean isService) {
+    void aCallOnOneThatIsRefusedTheSecondTimeIsNotSaidNotToHaveRun(boolean isService) {
         World world = World.plan().regions("east").start();
         Client client = named(world);
         Payer payer = client.export(Payer.class, payer(client));

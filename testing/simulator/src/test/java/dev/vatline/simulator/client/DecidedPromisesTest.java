@@ -61,7 +61,7 @@ class DecidedPromisesTest extends ClientTestBase {
     }
 
     @Test
-    void soItDoesThroughAStageAndAnotherPromise() {
+    void aLookupCountsAsItsVatThroughAStageAndAnotherPromise() {
         assertComparedInEveryProcess(name -> pass(client.promise(
                 CompletableFuture.completedFuture(decided(find(name)).as(Desk.class)))));
     }

@@ -34,7 +34,7 @@ class MisleadingReportsTest {
     }
 
     @Test
-    void soItIsInTheListOfTraces() {
+    void theListShowsATraceAsUnfinishedWhileItsOneWayCallRests() {
         checkAOneWayCallBehindAParkedTurn(UnfinishedTraces::skim);
     }
 

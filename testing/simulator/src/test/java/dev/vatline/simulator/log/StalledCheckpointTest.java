@@ -26,7 +26,7 @@ class StalledCheckpointTest {
     }
 
     @Test
-    void norDoesALongOneBesideTwoSoundReplicas() {
+    void aLongStallBesideTwoSoundReplicasStopsNoCommitForLong() {
         assertCommitsGoOn(Duration.ofSeconds(40));
     }
 

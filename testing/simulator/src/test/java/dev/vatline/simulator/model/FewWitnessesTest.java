@@ -50,7 +50,7 @@ class FewWitnessesTest {
 
     @Test
     @ExpectedToFail(value = "two nodes cannot rule out that they slept together", withExceptions = AssertionError.class)
-    void soDoesItWithOneNodeDown() {
+    void aCutOffRegionOfThreeTellsTheTimeWithOneNodeDown() {
         start(World.plan());
         world.node("east-2").crash();
 
@@ -59,7 +59,7 @@ class FewWitnessesTest {
 
     @Test
     @ExpectedToFail(value = "a region of under three always asks the others", withExceptions = AssertionError.class)
-    void soDoesARegionOfTwo() {
+    void aCutOffRegionOfTwoTellsTheTime() {
         start(World.plan().nodesPerRegion(2));
 
         assertTellsTheTimeWhileCutOff();
@@ -67,7 +67,7 @@ class FewWitnessesTest {
 
     @Test
     @ExpectedToFail(value = "a region of under three always asks the others", withExceptions = AssertionError.class)
-    void soDoesARegionOfOne() {
+    void aCutOffRegionOfOneTellsTheTime() {
         start(World.plan().nodesPerRegion(1));
 
         assertTellsTheTimeWhileCutOff();

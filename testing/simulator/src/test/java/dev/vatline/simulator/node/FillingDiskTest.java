@@ -89,7 +89,7 @@ class FillingDiskTest {
     }
 
     @Test
-    void soIsOneWhoseMapAnEarlierReleaseSaved() {
+    void aFullDiskWhoseMapAnEarlierReleaseSavedIsFreedOfReplicasThatHaveLeft() {
         fill(50, nodes);
         SimulatedNode node = nodes.getFirst();
         node.crash();

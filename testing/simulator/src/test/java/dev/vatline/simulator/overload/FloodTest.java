@@ -274,7 +274,7 @@ class FloodTest {
     }
 
     @Test
-    void soIsOneThatPausesBetweenItsRequests() {
+    void aFloodThatPausesBetweenItsRequestsIsSlowedAndCut() {
         assertFoundingIsCut(
                 new Waterworks(
                         World.plan()
@@ -287,7 +287,7 @@ class FloodTest {
 
     @Test
     @ExpectedToFail(value = "a node that reaches no other sets no timer", withExceptions = AssertionError.class)
-    void andOneThatPausesInARegionOfOneNode() {
+    void aFloodThatPausesInARegionOfOneNodeIsSlowedAndCut() {
         assertFoundingIsCut(new Waterworks(SMALL), true);
     }
 

@@ -324,7 +324,7 @@ class FullVatTest {
 
     @Test
     @ExpectedToFail(value = "each failed call searches only a page of the steps", withExceptions = AssertionError.class)
-    void norDoesItBesideManyTimers() {
+    void aRestartBesideManyTimersGivesNoNewReserve() {
         fillWithTimers();
 
         assertKeepsNoMoreAfterARestart();
@@ -394,7 +394,7 @@ class FullVatTest {
     }
 
     @Test
-    void soDoesOneWhoseQuotaIsSetFarBelowItsSize() {
+    void aVatWhoseQuotaIsSetFarBelowItsSizeKeepsItsUnseenFailures() {
         IntStream.range(0, 20).forEach(number -> client.await(archive.file(number, page(number))));
         limit("archive", QUOTA_BYTES);
         world.losePower();
@@ -436,7 +436,7 @@ class FullVatTest {
     @ExpectedToFail(
             value = "a new leader does not know which links are on their way back",
             withExceptions = AssertionError.class)
-    void soItDoesIfItsKernelRestartsMeanwhile() {
+    void aGrowingStreamStopsAtTheQuotaThoughItsKernelRestarts() {
         limit("archive", QUOTA_BYTES);
         turnTime = Duration.ofMillis(1);
         Promise<List<Promise<Void>>> appended = create("author").flood(archive);

@@ -27,7 +27,7 @@ class SecondFailuresTest {
     }
 
     @Test
-    void norMayOneThatHadTimeToAsk() {
+    void aNodeThatHadTimeToAskMayNotWait() {
         failures.restarted("a");
         cutOff("stranger", 2);
 

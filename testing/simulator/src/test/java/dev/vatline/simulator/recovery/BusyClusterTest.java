@@ -38,7 +38,7 @@ class BusyClusterTest {
     }
 
     @Test
-    void soIsItInRegionsOfTwoNodes() {
+    void theBacklogOfACutIsWorkedOffInRegionsOfTwoNodes() {
         // Some seeds stay just within the limit.
         for (; seed <= 6; seed++) {
             assertBacklogIsWorkedOff(2);
@@ -46,7 +46,7 @@ class BusyClusterTest {
     }
 
     @Test
-    void soIsItInRegionsOfOneNode() {
+    void theBacklogOfACutIsWorkedOffInRegionsOfOneNode() {
         assertBacklogIsWorkedOff(1);
     }
 

@@ -22,7 +22,7 @@ class FailedDiskDrainTest {
     }
 
     @Test
-    void soIsOneWhoseDiskFailsEveryWrite() {
+    void aNodeWhoseDiskFailsEveryWriteIsDrained() {
         world.node("east-2").failSyncs(true);
 
         assertIsReplaced();

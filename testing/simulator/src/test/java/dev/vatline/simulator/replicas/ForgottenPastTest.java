@@ -159,7 +159,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void norDoesItFoundOneThatOnlyALateWitnessHasInItsMap() {
+    void aMapThatIsMadeAgainFoundsNoKernelThatOnlyALateWitnessKnows() {
         start(1);
         SimulatedNode early = world.node("south-1");
         Image old = early.saveDisk();
@@ -199,7 +199,7 @@ class ForgottenPastTest {
 
     @ParameterizedTest(name = "it led: {0}")
     @ValueSource(booleans = {true, false})
-    void norDoTwoBesideAReplicaThatWasPausedSinceTheyWereCopied(boolean isLeader) {
+    void twoOldFoldersServeNothingBesideAReplicaThatWasPausedSinceTheyWereCopied(boolean isLeader) {
         start(3);
         List<SimulatedNode> others = new ArrayList<>(world.nodesIn("west"));
         SimulatedNode paused = others.remove(isLeader ? others.indexOf(world.leaderOf(KERNEL)) : 2);
@@ -286,7 +286,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void norByAllButTheOneThatWasUpUntilAnOperatorOverridesIt() {
+    void anOldMapIsNotClearedWithoutTheNodeThatWasUpUntilAnOperatorOverridesIt() {
         start(1);
         SimulatedNode keeper = world.node("east-0");
         Image old = keeper.saveDisk();
@@ -308,7 +308,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void norByAWitnessWhoseVolumeIsNotMounted() {
+    void anOldMapIsNotClearedByAWitnessWhoseVolumeIsNotMounted() {
         Map<SimulatedNode, Image> volume = goBackBesideAnEmptyWitness();
         assertNeverServes(0);
 
@@ -476,7 +476,7 @@ class ForgottenPastTest {
     /** One of them gets its old number, and the other does not. */
     @ParameterizedTest
     @ValueSource(strings = {"east-1", "east-2"})
-    void soItDoesIfTheWitnessWasAddedAgain(String name) {
+    void anOldFolderStopsThoughItsWitnessWasAddedAgain(String name) {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         new Operator(world, "east").amend(new MetadataChange.Add(name, "east", Host.addressOf(name)));
@@ -488,7 +488,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void soItDoesIfTheWitnessCanTellOnlyAnotherNodeWhichThenRestarts() {
+    void anOldFolderStopsThoughItsWitnessCanTellOnlyAnotherNodeWhichThenRestarts() {
         startInTheEast(2);
         growAndGoBack();
         world.node("east-1").restart();
@@ -507,7 +507,7 @@ class ForgottenPastTest {
 
     @ParameterizedTest(name = "after {0} ms")
     @ValueSource(ints = {0, 2, 5, 10, 20, 50, 100, 200, 400, 800, 1600})
-    void soItDoesIfTheKeeperCrashesAsItHearsOfThem(int millis) {
+    void anOldFolderStopsThoughItsKeeperCrashesAsItHearsOfTheLostVersions(int millis) {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         SimulatedNode keeper = world.node("east-0");
@@ -522,7 +522,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void soDoesAFolderThatAnEarlierReleaseWrote() {
+    void anOldFolderStopsThoughAnEarlierReleaseWroteIt() {
         startInTheEast(1);
         world.node("east-0").crash();
         world.node("east-0").disk().storage().disk().delete("witnesses");
@@ -536,7 +536,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void soItDoesForAWitnessOfTheLastRelease() {
+    void anOldFolderStopsForAWitnessOfTheLastRelease() {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         byte[] later = world.node("east-1").disk().storage().load(ClusterMetadata.FILE);

@@ -90,7 +90,7 @@ class SecondFailureTest {
 
     @Test
     @ExpectedToFail("a paused node keeps its vote for 15 s, and a replica that restarts must hear every voter")
-    void norDoesItEarlyInItsPause() {
+    void aNodeThatHasJustPausedDoesNotHoldUpARestart() {
         restartEarlyInAPause();
 
         assertServes();
@@ -106,7 +106,7 @@ class SecondFailureTest {
     }
 
     @Test
-    void norDoesOneThatDiesInItsPause() {
+    void aNodeThatDiesInItsPauseDoesNotHoldUpARestart() {
         start(World.plan().regions("east"));
         world.node("east-2").pause();
         world.run(Duration.ofSeconds(5));

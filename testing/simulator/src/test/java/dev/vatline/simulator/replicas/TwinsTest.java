@@ -69,7 +69,7 @@ class TwinsTest {
     }
 
     @Test
-    void norDoesItIfTheDeadOnesClockWasAhead() {
+    void aLateHelloOfADeadProcessWithAFastClockDoesNotEndItsSuccessor() {
         assertOutlivesALateHello(Duration.ofMinutes(1));
     }
 

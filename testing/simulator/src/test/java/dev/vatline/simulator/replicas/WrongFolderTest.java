@@ -134,7 +134,7 @@ class WrongFolderTest {
 
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3})
-    void soItDoesWhileOneOfItsOldNodesIsDown(long seed) {
+    void aMoveToWrongFoldersGoesBackWhileOneOfItsOldNodesIsDown(long seed) {
         start(World.plan().seed(seed), 2);
         List<SimulatedNode> west = world.nodesIn("west");
         new Operator(world, "east").amend(new MetadataChange.Retire(List.of(kernel), "west"));

@@ -75,7 +75,7 @@ class SavedBacklogTest {
     @ExpectedToFail(
             value = "the third release sent the credit past the count, and nothing counts again",
             withExceptions = AssertionError.class)
-    void norIsItIfTheThirdReleaseDeliveredIt(@TempDir Path data) throws IOException {
+    void aBacklogThatTheThirdReleaseDeliveredIsNoLongerCounted(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-3-miscounted", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(2)))
                 .adopt()) {

@@ -111,7 +111,7 @@ class SavedKeysTest {
     @ExpectedToFail(
             value = "an earlier release's session has no number with which to free its name",
             withExceptions = AssertionError.class)
-    void soIsTheNameOfOneThatAnEarlierReleaseOpened(@TempDir Path data) throws IOException {
+    void anExpiredSessionOfAnEarlierReleaseFreesItsName(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-keys", data);
 
         assertThat(rowsThatNameTheSessionAMonthLater(data)).isEmpty();

@@ -310,7 +310,7 @@ class RevocationTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void soItDoesIfEveryNodeThatHasItIsAwayJustThen() {
+    void aDenialOutlastsItsSenderThoughEveryNodeThatHasItIsAway() {
         Token teller = denyATellerAtTheNode();
 
         Cut cut = cutOff(_ -> true);

@@ -131,7 +131,7 @@ class WorkersTest {
 
     @ParameterizedTest
     @CsvSource({"true,true", "false,true", "false,false"})
-    void norDoesThatOfAStageOrAnExportedObject(boolean isWorker, boolean isStage) {
+    void aLargeAnswerOfAStageOrAnExportedObjectDoesNotEndItsWorker(boolean isWorker, boolean isStage) {
         Caps tiny = Caps.DEFAULT.forHeap(64 << 20, 4);
         start(tiny, ServicePolicy.DEFAULT);
         Archive archive = (_, bytes) -> isStage
@@ -182,7 +182,7 @@ class WorkersTest {
     }
 
     @Test
-    void norDoesACallTakeASecondPlaceWhileItIsRetried() {
+    void aCallTakesNoSecondPlaceWhileItIsRetried() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(10)));
         process.serve(
                 NAME,
@@ -200,7 +200,7 @@ class WorkersTest {
     }
 
     @Test
-    void soItDoesWhileOtherLanesHaveCalls() {
+    void aStageKeepsItsPlaceWhileOtherLanesHaveCalls() {
         start(Caps.DEFAULT, ServicePolicy.DEFAULT);
         process.serve(
                 NAME,
