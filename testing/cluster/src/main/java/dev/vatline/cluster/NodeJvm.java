@@ -58,8 +58,7 @@ final class NodeJvm {
         if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
             options.addAll(CROWD_OPTIONS);
         }
-        // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the
-        // same class path.
+        // The launcher gives this JVM its native libraries and its ahead-of-time cache, which a node can share.
         // A JVM that was told to spend less on compiling, as the tests' are, wants the same of its nodes.
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> INHERITED_OPTIONS.matcher(option).lookingAt())
@@ -80,8 +79,10 @@ final class NodeJvm {
         }
     }
 
+    /** The launcher names the part of this JVM's class path that a node needs. */
     private static String classPath() {
-        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        String jars = System.getProperty("vatline.node.class.path", System.getProperty("java.class.path"));
+        return Stream.of(jars.split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
