@@ -34,6 +34,19 @@ class LauncherIT {
     }
 
     @Test
+    void aNodesClassPathHasNoTestingToolsAndBeginsThatOfACommand() throws Exception {
+        for (String module : List.of("bench", "node", "oracle", "simulator")) {
+            Files.createFile(home.resolve("lib/vatline-" + module + "-1.jar"));
+        }
+        String node = home.toRealPath().resolve("lib/vatline-node-1.jar").toString();
+
+        assertThat(outputOf(start("", "node", "node.toml"))).containsSequence("-cp", node);
+        assertThat(outputOf(start("", "sim")))
+                .contains("-Dvatline.node.class.path=" + node)
+                .anyMatch(jars -> jars.startsWith(node + ":") && jars.contains("vatline-simulator"));
+    }
+
+    @Test
     void javaOptionsAreSplitAtAnyWhiteSpaceOutsideQuotes() throws Exception {
         assertThat(outputOf(start(" -Xmx300m\r\n-Da=\"b c\"\t'-Dd=\"*\"'\n", "status")))
                 .endsWith("-Xmx300m", "-Da=b c", "-Dd=\"*\"", "dev.vatline.cli.Main", "status");
