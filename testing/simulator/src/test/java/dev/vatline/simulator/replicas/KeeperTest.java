@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two nodes trade kernels, so a move that has ended may be asked for again in just the same words. */
-public class KeeperTest implements MapLeader.Outlet {
+public final class KeeperTest implements MapLeader.Outlet {
     private static final ReplicaSet MOVING = new ReplicaSet(0, "east", List.of(1), List.of(0));
     private static final ReplicaSet OTHER = new ReplicaSet(1, "east", List.of(0), List.of());
 
