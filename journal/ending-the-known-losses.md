@@ -36,7 +36,7 @@ The ranges overlap, with 300 chains in each run. `far` may take up to a tenth mo
 
 | Where | What |
 |---|---|
-| The raise | With a token from before 0.4.0 it takes effect, and then exits with 1. The raise cannot list such tokens beforehand. |
+| The raise | It cannot list tokens from before 0.4.0 beforehand. It refuses to run with one, since it used to take effect and then exit with 1. |
 | `/readyz` | With only a region's outgoing traffic cut, one node answered 200 for about a minute while its web calls hung. |
 | `restore` | Nothing refuses a `restored` line that has been used before. With the old `id` left in, the message blames other settings. |
 | The audit log | A clock over 90 days ahead should be able to trim recent entries from a full share. |

@@ -1,5 +1,7 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.base.Versions;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.node.metadata.MetadataChange;
@@ -44,6 +46,12 @@ public final class ClusterVersionCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         if (wanted != null && wanted < 1) {
             throw new IllegalArgumentException("a version is a positive number");
+        }
+        if (wanted != null
+                && wanted >= Versions.V6
+                && Tokens.isOld(change.operator.cluster.operatorOptions().token())) {
+            throw new IllegalArgumentException(
+                    "this token starts with vat_, so the raise would end its use: make another with 'vatline token create --holder'");
         }
         AdminReply.Reports reports = change.operator.status();
         if (wanted == null) {
