@@ -11,7 +11,10 @@ Messages, steps and tables keep their names, so nothing is migrated.
 
 Finding the part by the method's name would need no groups, but the compiler could then not tell that every message has a method.
 
-A host makes all 17 parts for each turn. A `lookup` turn with no kernel took this much processor time, as the best of eight rounds of 100,000 in each process:
+The tables later grew to 34, so seven jobs, such as `KeysJob`, now each declare their own as a record. A row's key has only its table's name, so the rows stayed as they
+were, and the mark of the host's forms did not change. A turn opens only the jobs, and makes only the parts, that its method needs.
+
+At first a host made all 17 parts for each turn. A `lookup` turn with no kernel took this much processor time, as the best of eight rounds of 100,000 in each process:
 
 | Finding the part | Before, µs | After, µs |
 |---|---|---|

@@ -92,7 +92,8 @@ public final class KernelPrograms implements Programs, Surroundings {
                     .runHost(
                             SystemObject.class,
                             Host.class,
-                            (host, method) -> host.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
+                            (host, method) ->
+                                    SystemObject.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
                             directories);
         }
         if (ServiceProgram.isNamed(delivery.program())) {
@@ -359,8 +360,7 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     private static @Nullable Object findHostRow(String table, String key, Delivery delivery) {
-        ObjectType.TableSlot slot = Objects.requireNonNull(
-                ObjectType.of(SystemObject.class).tables().get(table));
+        ObjectType.TableSlot slot = Objects.requireNonNull(SystemObject.tables().get(table));
         Scope scope = new TurnScope(delivery);
         Value row = delivery.hostRow(RowTable.wholeKey(slot, key, scope, new ArrayList<>()));
         return row == null ? null : Values.decode(row, slot.values(), scope);

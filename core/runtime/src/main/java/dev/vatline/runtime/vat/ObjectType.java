@@ -39,7 +39,17 @@ public final class ObjectType {
      *
      * @param isMutable whether a program could change one of its values in place
      */
-    public record TableSlot(int index, String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {}
+    public record TableSlot(int index, String name, Field field, KeyCodec keys, Shape values, boolean isMutable) {
+        /** The index of a table that a {@link TableGroup} declares. */
+        static final int IN_GROUP = -1;
+
+        static TableSlot of(int index, String name, Field field, Map<Type, Shape> bindings) {
+            Type[] arguments = ((ParameterizedType) field.getGenericType()).getActualTypeArguments();
+            KeyCodec keys = new KeyCodec(name, Shapes.of(arguments[0], bindings));
+            Shape values = Shapes.of(arguments[1], bindings);
+            return new TableSlot(index, name, field, keys, values, Shapes.anyPart(values, Contents::isContainer));
+        }
+    }
 
     private static final ClassValue<ObjectType> TYPES = new PerClass<>(ObjectType::new);
 
@@ -246,12 +256,8 @@ public final class ObjectType {
                 throw ValueException.unsupported("its saved name is empty or has a control character");
             }
 
-            if (field.getGenericType() instanceof ParameterizedType table && field.getType() == Table.class) {
-                Type[] arguments = table.getActualTypeArguments();
-                KeyCodec keys = new KeyCodec(name, Shapes.of(arguments[0], bindings));
-                Shape values = Shapes.of(arguments[1], bindings);
-                boolean isMutable = Shapes.anyPart(values, Contents::isContainer);
-                tables.put(name, new TableSlot(tables.size(), name, field, keys, values, isMutable));
+            if (field.getGenericType() instanceof ParameterizedType && field.getType() == Table.class) {
+                tables.put(name, TableSlot.of(tables.size(), name, field, bindings));
             } else {
                 slots.put(name, new Slot(slots.size(), name, field, Shapes.of(field.getGenericType(), bindings)));
             }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.formats;
 
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -19,6 +20,13 @@ final class DeclaredForms {
     static List<String> of(Class<?> root) {
         DeclaredForms walk = new DeclaredForms();
         walk.visit(root);
+        return List.copyOf(walk.forms);
+    }
+
+    /** As for a class that had these fields. */
+    static List<String> of(String name, Stream<Field> fields) {
+        DeclaredForms walk = new DeclaredForms();
+        walk.forms.add(name + walk.partsOf(fields).toList());
         return List.copyOf(walk.forms);
     }
 
@@ -56,8 +64,11 @@ final class DeclaredForms {
                             + visit(method.getGenericReturnType()))
                     .sorted();
         }
-        return Stream.of(type.getDeclaredFields())
-                .filter(field -> !Modifier.isStatic(field.getModifiers()))
+        return partsOf(Stream.of(type.getDeclaredFields()));
+    }
+
+    private Stream<String> partsOf(Stream<Field> fields) {
+        return fields.filter(field -> !Modifier.isStatic(field.getModifiers()))
                 .map(field -> visit(field.getGenericType()) + " " + field.getName())
                 .sorted();
     }

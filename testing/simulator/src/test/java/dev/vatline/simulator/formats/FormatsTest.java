@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.runtime.host.SystemObject;
+import dev.vatline.runtime.vat.ObjectType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -36,7 +38,6 @@ class FormatsTest {
             "node.peer.PeerMessage",
             "runtime.host.Host",
             "runtime.host.HostSteps",
-            "runtime.host.SystemObject",
             "runtime.service.CallQueue",
             "runtime.service.Lane",
             "runtime.service.Service",
@@ -100,6 +101,10 @@ class FormatsTest {
         for (String root : ROOTS) {
             forms.put(root, DeclaredForms.of(Class.forName("dev.vatline." + root)));
         }
+        forms.put(
+                "runtime.host.SystemObject",
+                DeclaredForms.of(
+                        "SystemObject", SystemObject.tables().values().stream().map(ObjectType.TableSlot::field)));
         forms.put(
                 "kernel.store.Space",
                 Stream.of(Space.values())

@@ -1,0 +1,52 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import java.util.List;
+
+/** The tables and parts by which a host keeps its shards of the vats' and services' names. */
+record DirectoryJob(
+        Table<String, Shard.Listing> vats,
+        Table<String, Remote> queues,
+        Table<String, Promise<Directory.Entry>> moves,
+        Table<String, Promise<Void>> ends,
+        Table<String, String> neighbours,
+        Table<String, Boolean> services) {
+    static final List<Parts.Maker<?>> PARTS = List.of(
+            new Parts.Maker<>(Shard.class, DirectoryJob::shard),
+            new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
+            new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
+            new Parts.Maker<>(Relocation.class, DirectoryJob::relocation),
+            new Parts.Maker<>(Relisting.class, DirectoryJob::relisting));
+
+    static Shard shard(Parts parts) {
+        DirectoryJob job = parts.of(DirectoryJob.class);
+        return new Shard(job.vats, job.queues, job.moves, job.ends, job.neighbours, parts.hosts);
+    }
+
+    private static Neighbours neighbourhood(Parts parts) {
+        return new Neighbours(shard(parts));
+    }
+
+    private static ServiceNames serviceNames(Parts parts) {
+        DirectoryJob job = parts.of(DirectoryJob.class);
+        return new ServiceNames(job.services, shard(parts));
+    }
+
+    private static Relocation relocation(Parts parts) {
+        return new Relocation(shard(parts), parts.hosts);
+    }
+
+    private static Relisting relisting(Parts parts) {
+        DirectoryJob job = parts.of(DirectoryJob.class);
+        return new Relisting(
+                job.vats,
+                job.services,
+                parts.of(ProgramsJob.class).installed(),
+                RegistryJob.registry(parts),
+                KeysJob.lost(parts),
+                parts.hosts);
+    }
+}
