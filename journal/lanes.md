@@ -66,7 +66,7 @@ The cause is that one object is both the unit that the kernel orders and the uni
 | Refuse a `lookup` of a service | Not built. Clients of 0.5.0, JavaScript and `/call` depend on it, and the other three histories stay. |
 | The caller treats `lookup` as `service(name, "")` | Not built. It cannot tell a service from a vat before the answer, so calls to every vat would need flushes. The other three histories stay. |
 | One chain of receipts for all of a lane's objects | Not built. It narrows the window, but a call that waits at the gate is still overtaken. |
-| One `Lane` for each name, and a full backlog that slows its callers in place of refusing them | Not built. It is the likeliest whole fix, since a cut then breaks only the caller's own entry, and labels and flushes are not needed for that. But it changes what `--backlog` means, and needs clients that know a lane by a mark in the answer. |
+| One `Lane` for each name, and a full backlog that slows its callers in place of refusing them | Not built. It leaves the references that 0.5.0 made. A cut then breaks only the caller's own entry, and labels and flushes are not needed for that. But it changes what `--backlog` means, and needs clients that know a lane by a mark in the answer. |
 
 The prototype was a table in `CallQueue` from a lane's name to its object, whose row a refusal removed. All four histories then kept their order. That of the raise did so only because the prototype also ran at version 5, and objects that 0.5.0 made would stay distinct.
 Its table never shrank. It also failed in these ways, of which the first two are in the clients of 0.5.0 and so cannot be mended:
@@ -79,6 +79,34 @@ Its table never shrank. It also failed in these ways, of which the first two are
 | After a loss, asking again gives the same stranded object. The prototype would have to replace that too. | `StrayLanesTest`, `LaneAtTheGateTest` |
 
 The prototype ran with this release's client, whose handles and `Lookup` work as 0.5.0's do in these respects.
+
+## A second attempt: ordering the objects
+
+The first attempt merged a lane's objects. The second kept them apart, so that breaks, `release` and the fingerprints of 0.5.0 stay as they are, and tried to order the calls across them. It failed too.
+
+**The prototype ordered them at the gate.** A call waited there behind every earlier call of its link for the same service. That needs no new format and no change to a client, and it covers the objects that 0.5.0 made.
+All four histories then kept their order. But a gate sees only one link:
+
+1. A caller looks a service up, and gets an object whose home is kernel A.
+2. The service moves to B. The caller looks it up again, and gets an object whose home is B.
+3. The caller's first call waits at A, and its second goes straight to B and runs.
+
+An ordinary vat keeps that order, since the caller has one entry and one fence. `SeparateLaneObjectsTest.aLaneKeepsTheOrderAcrossLookupsBeforeAndAfterAMove` is this history, and the prototype failed it.
+A caller that moves between its two calls also uses two links. Nor does the gate make both references break together.
+
+The other designs were judged on paper:
+
+| Design | Counterexample |
+|---|---|
+| The service refuses, as `NOT_RUN`, a call whose order it cannot know | A call arrives on a lane's second object. In one history its caller has sent an earlier call on the first object, which is still at a kernel that is cut off. In the other it has not. The service sees the same in both, so it must refuse every call while a lane has two objects. That refuses any two clients of one service. |
+| Calls carry their sender and its count of sends, and the service refuses one that was overtaken | The later call has run by then, in the place of the earlier one. The service would also keep a row for each sender and lane for ever. |
+| A lane object serves only the caller that asked for it, and refuses hand-overs | It refuses a hub that gives a lane to a worker vat, which 0.5.0 allows. Two lookups and a restart still give one caller two objects. |
+| Every copy of a reference carries its lane's label, and a caller's entries with one label share a fence | It covers lookups, hand-overs and restarts, also for old clients. But a fence holds positions of one home, so a move needs a splice between different objects. References from 0.5.0 have no label. |
+| One `Lane` for each name, a backlog that slows callers, and separate objects only for clients of 0.5.0 | Such a client can hand its object to a vat. References from 0.5.0 stay distinct. The table of lanes needs rows that hold an object weakly, which the kernel lacks. |
+
+**The references that 0.5.0 made defeat every design.** The first row shows that the service cannot know the order, so the caller must. But a caller's rows are the same whether two such references are one lane or unrelated objects.
+Asking would cost each old reference in the cluster a round trip at its next use. So a whole fix needs a migration in which each service lists its lane objects, and every kernel labels its entries, its waiting frames and its promises' values.
+That migration and the fourth design together are the only whole fix that was found. They change the ordering protocol, and were not built.
 
 ## Positions
 

@@ -15,6 +15,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.World;
 import dev.vatline.values.References;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,8 @@ class SeparateLaneObjectsTest {
     /** How the caller comes by its second reference. It awaits that before it calls it. */
     enum History {
         LOOKUP,
+        /** The two references lead to different kernels, so no gate sees both calls. */
+        LOOKUP_AFTER_A_MOVE,
         HAND_OVER,
         RAISE,
         RESTART
@@ -128,6 +131,12 @@ class SeparateLaneObjectsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "Each lookup gives an object of its own", withExceptions = AssertionError.class)
+    void aLaneKeepsTheOrderAcrossLookupsBeforeAndAfterAMove() {
+        assertThatALaneKeepsTheOrder(History.LOOKUP_AFTER_A_MOVE);
+    }
+
+    @Test
     @ExpectedToFail(value = "The other caller has an object of its own", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderOnAReferenceThatWasHandedOver() {
         assertThatALaneKeepsTheOrder(History.HAND_OVER);
@@ -171,6 +180,13 @@ class SeparateLaneObjectsTest {
         Till till = client.await(client.create("till", Till.class, Blueprint.of(Payer.class)));
         Promise<Void> later = switch (history) {
             case LOOKUP -> payOnBoth(client.lookup(NAME, Bank.class), client.lookup(NAME, Bank.class), till);
+            case LOOKUP_AFTER_A_MOVE -> {
+                Bank first = client.await(client.lookup(NAME, Bank.class));
+                int home = client.await(client.list(NAME, "", 1)).getFirst().kernel();
+                int target = (home + 1) % world.kernelIds().size();
+                client.await(client.frontDesk().move(Move.to(NAME, target, Move.Authority.FORCED)));
+                yield payOnBoth(first, client.lookup(NAME, Bank.class), till);
+            }
             case HAND_OVER -> payOnBoth(laneOf(client), till.keep(), till);
             case RAISE -> {
                 client.await(till.keep());
