@@ -36,7 +36,7 @@ Idle time counts as age, so an unlimited skip would use all positions in 400 day
 
 A restart that takes 30 s uses 2.5 × 10⁸ positions, so a million of those fit.
 
-**Rows.** Each end keeps a link's last eight skips, and the receiver also any that a frame waits for. No kernel can know that no fence names a skip, so freeing all of them would be a guess.
+**Rows.** Each end [keeps every skip](#keeping-every-skip). No kernel can know that no fence names one, so freeing it would be a guess.
 A restart skips only if no leader since the rows last changed is known to the new one, as after a power cut, or in a kernel with one replica.
 
 ## What remains
@@ -48,13 +48,19 @@ Each case needs every copy of a commit to be lost first, and a witness that has 
 | Lost commits used more ids than the skip, or more than 2.7 × 10¹¹ positions of one link | The folder and the map are the same whatever those commits used. |
 | A second return to a copy that is older than the span, a whole number of spans after the first, to within what the first used. Or one by a clock that has gone back to the first's time. | The folder is the same at a first and a second return. |
 
-One more case is a [known issue](../docs/known-issues.md), since keeping every skip would prevent it: a fence from the lost commits that is first used after eight further skips of its link.
+## Keeping every skip
 
-| Way to end it | Obstacle |
+Each end first kept only a link's last eight skips. A fence from the lost commits that was first used after eight further skips then passed, and its call ran without the lost one.
+
+| Way to end it | Verdict |
 |---|---|
-| Keep every skip | Each restart would leave two rows for ever on each link that is used, all in memory. |
-| Merge old skips, with the frames between them | A third kernel can keep a sound fence for years, and its call would then wait for ever. |
-| Free a skip once every other kernel has been heard since, and none has contradicted it | This looks right, and would also free the eight. It needs a new frame, and a packet between every two kernels after a power cut. It was not built. |
+| Keep every skip in memory | A node that restarts in a loop would grow its heap and the time of its start without end. |
+| Merge old skips with the frames between them, or let nothing pass below a floor | A third kernel can keep a sound fence for years, and its call would then wait for ever. |
+| Free a skip once every other kernel has been heard since, and none has contradicted it | It needs a new frame, and a packet between every two kernels after a power cut. One absent kernel holds up all freeing, so it bounds nothing. Not built. |
+| **Move the older skips to rows that are read only on demand** | Chosen. `OldSkips` |
+
+A start reads none of those rows, and a position costs one seek only if it is older than its link's last eight skips. The price is disk: a row of some 25 bytes at each end, for each restart that skips and each link that is used after it.
+A thousand power cuts of a kernel with a hundred busy links leave 5 MB. The rule that the receiver holds on to a skip for which a frame waits is gone.
 
 ## Changed tests
 
@@ -63,7 +69,7 @@ One more case is a [known issue](../docs/known-issues.md), since keeping every s
 | `OverriddenPastTest.norDoesItIf*` | They pass, as `aLostFrameDoesNotStandIn*`. The class now runs at version 6, with one case at version 5. The folder from before the raise is of version 5. |
 | `StoreTest.aRestartSkipsAllThatLostCommitsCanHaveUsed` | Deleted: it used 3 × 10⁹ ids in nine seconds, and any skip can be outdone so. `aRestartSkipsABillion*` and `aSecondReturn*` check the stated skip. |
 | `TwinRestoresTest` | `theirUniqueIdsDiffer` passes. The tests of `UUID`s no longer demand that the counters are close, and still demand different random bits. |
-| The bare kernels' rig | Every crash now skips. `Leftovers` allows eight skips at each end of a link. |
+| The bare kernels' rig | Every crash now skips. `Leftovers` allows eight skips in memory at each end of a link, and the older ones on disk. `SkipsTest` counts those exactly. |
 | `BusyDirectoryTest.aVatInAnotherKernelFindsItToo`, `herListHasItToo` | They demanded an order that a name cannot carry, and that was never promised. Three tests check the manual's rule: a lookup or a list can pass a creation only until that is answered. |
 
 `SkipsTest` has the handed-back reference, and the bound on rows. Both of its handed-back cases fail if the sender forgets its skips and the kernel's own link does not skip.
@@ -79,7 +85,7 @@ This was an independent reading, by a model. It also covers [moved failures](bug
 |---|---|
 | The stop at a frame that names nothing spread one kernel's loss to a sound one. | The stop is taken out. |
 | A missing stretch was read back as a skip if its length was a multiple of 2³⁰, so its frames were acknowledged and never run. Skips of any length made that possible, about once in 10⁹ gaps that hold one. | Its key now says that it is none. `GapsTest` |
-| The ninth skip lets a call run without the lost one before it. | It is listed, with a test of each side of the limit. |
+| The ninth skip lets a call run without the lost one before it. | Every skip is now kept. |
 
 | Row that left without a fix | Verdict |
 |---|---|
@@ -87,7 +93,7 @@ This was an independent reading, by a model. It also covers [moved failures](bug
 | Ids after every copy of a commit is lost | Agreed. No skip passes every count, and a folder cannot show that it was returned to before. |
 | Two restores | Agreed. They share nothing, so only chance can part them. |
 | Link positions after a second return, or 2.7 × 10¹¹ lost frames | Agreed, for the same reasons as ids. The manual now names the second return. |
-| Link positions after eight further skips | Not agreed. The row is back. |
+| Link positions after eight further skips | Not agreed. It has been fixed since. |
 | Failures that have no single vat | They are lost only with the kernel that lists them. The failure model now says so. |
 | A lookup can pass a creation that has not been answered | Agreed that it is no bug. Text carries no fence, and the result of `create` does. |
 

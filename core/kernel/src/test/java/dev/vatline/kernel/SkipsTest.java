@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A kernel that restarts cannot know whether its rows are old, so its links skip the positions that it may have used. */
 class SkipsTest {
@@ -47,9 +46,41 @@ class SkipsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a link remembers only its last eight skips", withExceptions = AssertionError.class)
     void aLostCallIsStillFollowedAfterEightMoreRestarts() {
         assertTheLostCallIsFollowed(HOME, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {HOME, SENDER})
+    void aLostCallIsStillFollowedAfterThirtyMoreRestarts(int home) {
+        assertTheLostCallIsFollowed(home, 31);
+    }
+
+    @Test
+    void aSoundFenceThatIsOlderThanThirtyRestartsStillPasses() {
+        script.rig.raiseVersion();
+        long diary = script.vat("diary", HOME);
+        long witness = script.vat("witness", WITNESS);
+        script.on("keep", play -> play.tell(play.argument(0), "m kept"));
+        script.on("lend", play -> {
+            play.tell(play.argument(0), "m first");
+            play.tell(play.argument(1), "keep", play.argument(0));
+        });
+        script.settle();
+        script.rig.network.capture(WITNESS, HOME);
+        script.client.ask(aide, "lend", diary, witness);
+        script.rig.clock.runFor(100);
+        for (int start = 0; start < 30; start++) {
+            sender.crash(100);
+            script.client.ask(aide, "use 0", diary);
+        }
+        script.rig.clock.runFor(1_000);
+        assertThat(script.seen).doesNotContain("m kept");
+
+        script.rig.network.release(WITNESS, HOME);
+        script.settle();
+
+        assertThat(script.seen).startsWith("m first").endsWith("m kept");
     }
 
     private void assertTheLostCallIsFollowed(int home, int starts) {
@@ -88,7 +119,7 @@ class SkipsTest {
     }
 
     @Test
-    void manyRestartsLoseNoCallAndLeaveFewRows() {
+    void manyRestartsLoseNoCallAndLeaveFewRowsInMemory() {
         script.rig.raiseVersion();
         useAfterEachRestart(30);
 
@@ -96,6 +127,9 @@ class SkipsTest {
                 .as("eight for each of three links")
                 .isEqualTo(24);
         assertThat(count(Space.GAPS, HOME)).isEqualTo(8);
+        assertThat(count(Space.OLD_SKIPS, HOME))
+                .as("one for each earlier restart")
+                .isEqualTo(22);
         script.finish();
     }
 

@@ -109,6 +109,7 @@ public final class GraphScan {
                     STALLED_PROMISES,
                     GAPS,
                     SKIPS,
+                    OLD_SKIPS,
                     OWNED_FAILURES,
                     BLOB_DRAFTS,
                     TIME_WAITS,

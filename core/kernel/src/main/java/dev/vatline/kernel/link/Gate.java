@@ -122,6 +122,8 @@ public final class Gate {
         }
     }
 
+    final OldSkips oldSkips;
+
     private final Store store;
     private final RunQueue agenda;
     private final Seams seams;
@@ -167,7 +169,8 @@ public final class Gate {
         this.nextKernel = nextKernel;
         this.hostLine = hostLine;
         this.requests = requests;
-        gaps = new Gaps(store);
+        oldSkips = new OldSkips(store);
+        gaps = new Gaps(store, oldSkips);
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
         parked = store.table(Space.PARKED, Parked::write, in -> Parked.read(store.kernel(), in));
@@ -194,7 +197,6 @@ public final class Gate {
         noteArrival(
                 arrivals.editOrAdd(sender, 0, Arrivals::new), Position.of(sender, first), Position.of(sender, last));
         gaps.addSkip(Position.of(sender, first), Position.of(sender, last));
-        gaps.oldSkips(sender).stream().filter(skip -> !isAwaited(skip)).forEach(gaps::forgetSkip);
     }
 
     private void noteArrival(Arrivals link, long first, long last) {
@@ -364,12 +366,23 @@ public final class Gate {
     }
 
     /** The kernels that have skipped a position for which a frame waits here. It never passes. */
-    Stream<Integer> sendersOfAwaitedSkips() {
-        return gaps.skips().filter(this::isAwaited).map(skip -> Position.sender(skip.major()));
+    List<Integer> sendersOfAwaitedSkips() {
+        return gaps.skippers().filter(this::hasAwaitedSkip).toList();
     }
 
-    private boolean isAwaited(Key skip) {
-        return awaitedPositions(obstaclesFrom(skip.major())).anyMatch(position -> position <= skip.minor());
+    /** Leaps from a skip to the next obstacle and on to the next skip, so it is quick if there are few of either. */
+    private boolean hasAwaitedSkip(int sender) {
+        for (Key skip = gaps.nextSkip(Position.of(sender, 0)); skip != null; ) {
+            List<Key> page = obstaclesFrom(skip.major());
+            long last = skip.minor();
+            if (awaitedPositions(page).anyMatch(position -> position <= last)) {
+                return true;
+            }
+            skip = page.isEmpty()
+                    ? null
+                    : gaps.nextSkip(Math.max(last + 1, page.getFirst().major()));
+        }
+        return false;
     }
 
     long parkedFrames(int sender) {

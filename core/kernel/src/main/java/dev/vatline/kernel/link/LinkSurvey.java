@@ -78,6 +78,7 @@ public final class LinkSurvey {
         Space.ARRIVALS.forEach(
                 rows, (key, in) -> highest.put(new Key(kernel, key.major()), Gate.Arrivals.read(in).received));
         Space.GAPS.forEach(rows, (key, in) -> gaps.put(new Key(kernel, key.major()), in.name()));
+        OldSkips.forEachInto(kernel, rows, skip -> gaps.put(new Key(kernel, skip.minor()), skip.major()));
         Space.PARKED.forEach(
                 rows, (_, in) -> parked.addAll(Gate.Parked.read(kernel, in).all()));
         Space.SEAMS.forEach(rows, (key, in) -> {

@@ -88,7 +88,7 @@ public final class Links {
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
         heavyRuns = store.table(Space.HEAVY_RUNS, HeavyRuns.Run::write, HeavyRuns.Run::read);
         skips = store.table(Space.SKIPS, Skips.Skip::write, Skips.Skip::read);
-        ownSkips = new Skips(self, store, doubts, skips);
+        ownSkips = new Skips(self, store, doubts, skips, gate.oldSkips);
     }
 
     /** Picks up where the last leader stopped. */
@@ -112,7 +112,7 @@ public final class Links {
         if (receiver == self) {
             if (ownSkips.isDue()) {
                 gate.skip(self, sent(self) + 1, ownSkips.take(sent(self)));
-                ownSkips.forgetOld(sent(self));
+                ownSkips.putOldAway(sent(self));
             }
             Envelope envelope = new Envelope(self, Position.of(self, sent(self) + 1), after, agenda.flow());
             local.add(envelope);
@@ -459,7 +459,7 @@ public final class Links {
     }
 
     public List<Integer> peersAwaitedInVain() {
-        return gate.sendersOfAwaitedSkips().distinct().toList();
+        return gate.sendersOfAwaitedSkips();
     }
 
     public long unacknowledgedFrames() {
@@ -505,7 +505,7 @@ public final class Links {
                     bundles,
                     new HeavyRuns(heavyRuns, peer, store.partBytes()),
                     doubts,
-                    new Skips(peer, store, doubts, skips),
+                    new Skips(peer, store, doubts, skips, gate.oldSkips),
                     storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);

@@ -218,7 +218,7 @@ final class Outbox {
             acknowledged = bundle.lastSequence();
             backlogBytes -= bundle.sizeBytes();
         }
-        skips.forgetOld(acknowledged);
+        skips.putOldAway(acknowledged);
         passed = Math.max(passed, Math.min(passedThere, acknowledged));
     }
 

@@ -3,6 +3,7 @@ package dev.vatline.kernel.link;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.Map;
@@ -21,9 +22,6 @@ final class Skips {
     /** At cluster version 5 a link skips this many after an override, and its sender keeps no row of that. */
     static final long V5_POSITIONS = 1 << 30;
 
-    /** Each end of a link remembers this many of its latest skips, so that restarts do not add rows without end. */
-    static final int REMEMBERED = 8;
-
     /** @param total how many positions the link has skipped with this skip and all before it */
     record Skip(long first, long total) {
         void write(Encoder out) {
@@ -39,18 +37,20 @@ final class Skips {
     private final Store store;
     private final Doubts doubts;
     private final Table<Skip> rows;
+    private final OldSkips old;
 
-    /** Each skip's first sequence number, by its last. */
+    /** The first sequence number of each of the latest skips, by its last. */
     private final NavigableMap<Long, Long> firstByLast = new TreeMap<>();
 
     private long skipped;
     private long lastSkipped;
 
-    Skips(int peer, Store store, Doubts doubts, Table<Skip> rows) {
+    Skips(int peer, Store store, Doubts doubts, Table<Skip> rows, OldSkips old) {
         this.peer = peer;
         this.store = store;
         this.doubts = doubts;
         this.rows = rows;
+        this.old = old;
         for (long last : rows.minors(peer, 0, Integer.MAX_VALUE)) {
             note(Objects.requireNonNull(rows.peek(peer, last)), last);
         }
@@ -71,14 +71,21 @@ final class Skips {
         return last;
     }
 
-    /** Forgets the skips that need not be remembered, once the receiver has had them. */
-    void forgetOld(long acknowledged) {
-        while (firstByLast.size() > REMEMBERED && firstByLast.firstKey() <= acknowledged) {
-            rows.remove(peer, firstByLast.pollFirstEntry().getKey());
+    /** Moves all but the latest skips out of memory, once the receiver has had them. */
+    void putOldAway(long acknowledged) {
+        while (firstByLast.size() > OldSkips.IN_MEMORY && firstByLast.firstKey() <= acknowledged) {
+            Map.Entry<Long, Long> skip = firstByLast.pollFirstEntry();
+            rows.remove(peer, skip.getKey());
+            old.add(peer, position(skip.getValue()), position(skip.getKey()));
         }
     }
 
     boolean has(long sequence) {
+        if (firstByLast.size() >= OldSkips.IN_MEMORY
+                && sequence < firstByLast.firstEntry().getValue()) {
+            Key skip = old.ceiling(peer, position(sequence));
+            return skip != null && skip.major() <= position(sequence);
+        }
         Map.Entry<Long, Long> skip = sequence > lastSkipped ? null : firstByLast.ceilingEntry(sequence);
         return skip != null && skip.getValue() <= sequence;
     }
@@ -93,6 +100,10 @@ final class Skips {
             }
         }
         return positions % V5_POSITIONS;
+    }
+
+    private long position(long sequence) {
+        return Position.of(store.kernel(), sequence);
     }
 
     private void note(Skip skip, long last) {

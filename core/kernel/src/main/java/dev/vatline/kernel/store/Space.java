@@ -168,7 +168,9 @@ public enum Space {
     /** (vat, hash of a failure): the id of the listed failure that keeps no call, and moves with that vat. */
     OWNED_FAILURES(83),
     /** (vat, first half of a label): the entry that has it. From version 6 on. */
-    LABELS(84);
+    LABELS(84),
+    /** (sender and receiver, last sequence number): the first of an earlier stretch that was skipped on that link. From version 6 on. */
+    OLD_SKIPS(85);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

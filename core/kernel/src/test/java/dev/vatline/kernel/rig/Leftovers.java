@@ -16,9 +16,15 @@ import java.util.Set;
 
 /** What may be in the kernels when they are quiet, and what may remain when programs have let go. */
 public final class Leftovers {
-    /** These have at most one row for each kernel or link. */
-    private static final Set<Space> LASTING =
-            EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS, Space.LAST_BREAK);
+    /** These have at most one row for each kernel or link, or for each skip of a link. */
+    private static final Set<Space> LASTING = EnumSet.of(
+            Space.HEADER,
+            Space.LINKS,
+            Space.ARRIVALS,
+            Space.ENTRY_COUNTS,
+            Space.VATS,
+            Space.LAST_BREAK,
+            Space.OLD_SKIPS);
 
     private static final int SKIPS_OF_A_LINK = 8;
 
