@@ -5,6 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.NamesOnly;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -227,5 +228,10 @@ public final class Relay {
 
     private void later(CompletableFuture<?> event, Runnable task) {
         var _ = event.thenRun(() -> loop.execute(task));
+    }
+
+    /** Reads a kept result, as this session would read the call's own. */
+    public @Nullable Object read(FrontDesk.Unheld result) {
+        return NamesOnly.read(result, session.scope.unclearNames);
     }
 }

@@ -34,7 +34,7 @@ final class SessionConnection implements Connection.Listener {
         void dialling();
 
         /** A connection to the kernel has started, and nothing has been sent on it. */
-        void opened(int version, int mostPacketBytes);
+        void opened(FromNode.Welcome welcome);
 
         void received(List<ToClient> messages);
 
@@ -261,7 +261,7 @@ final class SessionConnection implements Connection.Listener {
                         "the cluster at " + address + " has been founded anew, as from a backup")));
             case FromNode.Welcome welcome -> {
                 route.learn(welcome.map());
-                welcomed(welcome.node(), welcome.version(), welcome.mostPacketBytes());
+                welcomed(welcome);
             }
             case FromNode.MapChanged changed -> route.learn(changed.map());
             case FromNode.Redirect(int leader) -> {
@@ -293,7 +293,8 @@ final class SessionConnection implements Connection.Listener {
         return !route.hasMajorityOutside(strangers);
     }
 
-    private void welcomed(int node, int version, int mostPacketBytes) {
+    private void welcomed(FromNode.Welcome welcome) {
+        int node = welcome.node();
         strangers.remove(address);
         pulse.welcomed();
         if (route.kernel() == KernelChoice.NO_KERNEL) {
@@ -314,7 +315,7 @@ final class SessionConnection implements Connection.Listener {
             this.node = node;
             send(new ToNode.Attach(route.kernel()));
             open = true;
-            owner.opened(version, mostPacketBytes);
+            owner.opened(welcome);
         } else {
             lost("it does not hold kernel " + route.kernel());
         }

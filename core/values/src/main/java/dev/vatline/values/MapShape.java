@@ -29,6 +29,7 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
             var _ = fill(plain, in);
             plain.noteWriter(in.writers().at(offset, Writers.group(plain.keySet())));
             plain.noteOriginal();
+            plain.showFormIfItHas(in.unclearNames());
             return plain.writer() != Writers.NONE || plain.isDated() ? plain : new LinkedHashMap<>(plain);
         }
         int tag = in.cbor().tag();

@@ -4,19 +4,24 @@ import dev.vatline.api.Remote;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** For values outside any vat or session. Their references can be shown, and nothing else. */
 public final class NamesOnly implements Scope {
-    public static final Scope SCOPE = new NamesOnly();
+    public static final Scope SCOPE = new NamesOnly(List.of());
 
     private record Name(long name, Scope scope) implements NameHandle {}
 
-    private NamesOnly() {}
+    private final List<String> unclearNames;
 
-    public static @Nullable Object read(FrontDesk.Unheld result) {
+    private NamesOnly(List<String> unclearNames) {
+        this.unclearNames = unclearNames;
+    }
+
+    public static @Nullable Object read(FrontDesk.Unheld result, List<String> unclearNames) {
         long[] names = result.names().stream().mapToLong(Long::longValue).toArray();
-        return Values.decode(new Value(result.bytes(), names), Object.class, SCOPE);
+        return Values.decode(new Value(result.bytes(), names), Object.class, new NamesOnly(unclearNames));
     }
 
     @Override
@@ -67,6 +72,11 @@ public final class NamesOnly implements Scope {
     @Override
     public boolean readsForJson() {
         return true;
+    }
+
+    @Override
+    public List<String> unclearNames() {
+        return unclearNames;
     }
 
     @Override

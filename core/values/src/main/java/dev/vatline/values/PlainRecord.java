@@ -22,7 +22,7 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
     private final Dates.Span date;
     private int writer;
 
-    /** Whether JSON is to give its form, since a vat held it without its class, and so could not migrate it. */
+    /** Whether JSON is to give its form, since a vat held it without its class, or since its names do not say what it means. */
     private boolean showsForm;
 
     /** What it held when it was read. Null while it is being filled. */
@@ -60,7 +60,7 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
                 : null;
     }
 
-    /** The fields of a result as JSON has them. A record past its first form that a vat held without its class says which it is in. */
+    /** The fields of a result as JSON has them. A record that {@linkplain #showsForm needs to} says which form it is in. */
     public static Map<?, ?> toShow(Map<?, ?> fields) {
         if (!(fields instanceof PlainRecord plain && plain.showsForm)) {
             return fields;
@@ -69,6 +69,10 @@ public final class PlainRecord extends LinkedHashMap<@Nullable Object, @Nullable
         marked.put(FORM_KEY, (long) plain.form);
         marked.putAll(fields);
         return marked;
+    }
+
+    void showFormIfItHas(List<String> unclearNames) {
+        showsForm |= form > 1 && unclearNames.stream().anyMatch(this::containsKey);
     }
 
     private PlainRecord showingForm(boolean shows) {

@@ -107,6 +107,11 @@ public interface Scope {
         return true;
     }
 
+    /** Components whose meaning differs between forms. JSON gives the form of each migrated record that has one of them. */
+    default List<String> unclearNames() {
+        return List.of();
+    }
+
     /** Whether {@link #wroteInOrder} is to be called. */
     default boolean notesOrders() {
         return false;

@@ -73,6 +73,10 @@ public final class ValueReader {
         return isSaved && scope != null && scope.mayBeRolledBack();
     }
 
+    List<String> unclearNames() {
+        return scope == null ? List.of() : scope.unclearNames();
+    }
+
     boolean mayShowForms() {
         return scope != null && scope.mayShowForms();
     }

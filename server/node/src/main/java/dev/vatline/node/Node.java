@@ -472,8 +472,8 @@ public final class Node implements Acceptor {
         }
 
         @Override
-        public void raise(int clusterVersion) {
-            administer(new AdminRequest.Amend(new MetadataChange.Raise(clusterVersion)), _ -> {});
+        public void raise(MetadataChange.Raise raise) {
+            administer(new AdminRequest.Amend(raise), _ -> {});
         }
 
         @Override

@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that travels or rests without its type is still migrated. */
 class UntypedRecordsTest {
@@ -368,7 +367,6 @@ class UntypedRecordsTest {
         assertThat(insideAResult(oldQuote())).isEqualTo(Map.of("amount", 5L));
     }
 
-    /** The raise to version 6 waits until the operator says that no web caller reads that name. */
     @Test
     void twoEarlierFormsThatShareANameAreNeverShownUnderThePresentOne() throws ClassNotFoundException {
         long second = promiseInTheSecondOfThreeForms();
@@ -377,14 +375,6 @@ class UntypedRecordsTest {
                 .containsOnly(Map.of("amount", 5L));
         assertThat(bench.ask(object, "pass", bench.reference(second))).isEqualTo(Map.of("cents", 5L));
         assertThat(bench.ask(object, "pass", oldQuote())).isEqualTo(Map.of("cents", 500L));
-    }
-
-    @Test
-    @ExpectedToFail(value = "the gateway cannot know that a form is outdated", withExceptions = AssertionError.class)
-    void twoEarlierFormsThatShareANameCanBeToldApartInAPromise() throws ClassNotFoundException {
-        long second = promiseInTheSecondOfThreeForms();
-
-        assertThat(insideAResult(bench.reference(second))).isNotEqualTo(insideAResult(oldQuote()));
     }
 
     private long promiseInTheSecondOfThreeForms() throws ClassNotFoundException {

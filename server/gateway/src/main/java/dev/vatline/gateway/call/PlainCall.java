@@ -19,7 +19,6 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.values.NameHandle;
-import dev.vatline.values.NamesOnly;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
@@ -239,7 +238,7 @@ public final class PlainCall {
 
     private void answer(FrontDesk.Unheld result, Map<?, ?> marks) {
         Unfolding.makeRoomFor(result.bytes().length);
-        giveResult(NamesOnly.read(result), marks);
+        giveResult(relay.read(result), marks);
     }
 
     private void giveResult(@Nullable Object result, Map<?, ?> marks) {

@@ -180,7 +180,7 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                 List.of("token widen", it.more().holder(), it.more().describe());
             case MetadataChange.Limit(Quota(String vats, long bytes)) ->
                 List.of("quota", Labels.printable(vats), bytes == 0 ? "removed" : bytes + " bytes");
-            case MetadataChange.Raise(int version, Optional<List<String>> vouched) ->
+            case MetadataChange.Raise(int version, Optional<List<String>> vouched, var _) ->
                 List.of(
                         "cluster-version",
                         String.valueOf(version),

@@ -116,7 +116,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                 self.metadata().fingerprint(),
                 told.version() > mapVersion ? told : null,
                 version,
-                acceptor.mostPacketBytes()));
+                acceptor.mostPacketBytes(),
+                self.metadata().unclearNames()));
         return this;
     }
 

@@ -76,8 +76,10 @@ final class Amender {
             case MetadataChange.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case MetadataChange.Place(Placement placement) -> amender.place(placement);
             case MetadataChange.Limit(Quota quota) -> amender.limit(quota);
-            case MetadataChange.Raise(int version, var _) ->
-                amender.draft.clusterVersion = Math.max(metadata.clusterVersion(), version);
+            case MetadataChange.Raise raise -> {
+                amender.draft.clusterVersion = Math.max(metadata.clusterVersion(), raise.version());
+                raise.unclearNames().ifPresent(amender.draft.unclearNames::addAll);
+            }
             case MetadataChange.Retire(List<Integer> kernels, String region) ->
                 amender.retirements.start(kernels, region);
             case MetadataChange.Keep(List<Integer> kernels) -> amender.retirements.cancel(kernels);

@@ -4,9 +4,13 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Storage;
 import dev.vatline.node.file.SavedFile;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.platform.Loop;
-import java.util.function.IntConsumer;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,7 @@ final class LostRaise {
 
     private final SavedFile file;
     private final Self self;
+    private final SortedSet<String> unclearNames = new TreeSet<>();
     private int version;
     private boolean isSaving;
     private long askMillis = Long.MIN_VALUE;
@@ -35,14 +40,27 @@ final class LostRaise {
         this.self = self;
         file = new SavedFile(loop, storage, FILE);
         byte[] saved = file.load();
-        version = saved == null ? 0 : Decoder.whole(saved, Decoder::count);
+        version = saved == null ? 0 : Decoder.whole(saved, this::read);
+    }
+
+    private int read(Decoder in) {
+        int saved = in.count();
+        if (in.remaining() > 0) {
+            unclearNames.addAll(in.list(Decoder::text));
+        }
+        return saved;
     }
 
     /** Keeps the version that this node is about to lose, and runs {@code then} once the disk has had its turn. */
     void remember(Runnable then) {
         version = Math.max(version, self.clusterVersion());
+        unclearNames.addAll(self.metadata().unclearNames());
+        Encoder out = new Encoder().number(version);
+        if (!unclearNames.isEmpty()) {
+            out.list(List.copyOf(unclearNames), (name, to) -> to.text(name));
+        }
         isSaving = true;
-        file.save(new Encoder().number(version).finish(), _ -> {
+        file.save(out.finish(), _ -> {
             isSaving = false;
             then.run();
         });
@@ -53,14 +71,14 @@ final class LostRaise {
         return isSaving;
     }
 
-    void askIfDue(long nowMillis, IntConsumer raise) {
+    void askIfDue(long nowMillis, Consumer<MetadataChange.Raise> raise) {
         if (version > self.clusterVersion() && nowMillis >= askMillis) {
             askMillis = nowMillis + pauseMillis;
             pauseMillis = Math.min(2 * pauseMillis, ASK_AGAIN_MILLIS);
             LOG.warn(
                     "The map has lost its raise to cluster version {}. It is raised again once every node is up and has that version",
                     version);
-            raise.accept(version);
+            raise.accept(new MetadataChange.Raise(version, List.of(), List.copyOf(unclearNames)));
         }
     }
 }

@@ -131,6 +131,7 @@ public final class MapLeader {
     public static Rows.Row restoredRow(ClusterMetadata founding, ClusterMetadata old) {
         MetadataDraft draft = new MetadataDraft(founding);
         draft.pastRights = old.holders().rights();
+        draft.unclearNames.addAll(old.unclearNames());
         draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
         return new Rows.Row(ClusterMetadata.rowKey(), draft.finish().encode());
     }

@@ -12,6 +12,7 @@ import dev.vatline.node.metadata.ClusterId;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.ClusterVersion;
 import dev.vatline.node.metadata.Labels;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.migration.Migrations;
 import dev.vatline.node.peer.Channels;
@@ -80,7 +81,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         void shed(ShedOrder order);
 
         /** Asks for the cluster's version to be raised. */
-        void raise(int clusterVersion);
+        void raise(MetadataChange.Raise raise);
 
         /** The cluster has gone on without the version that added this node, which must end. */
         void forgotten(String reason);

@@ -13,7 +13,9 @@ import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The next version of the metadata, while it is being edited. */
@@ -29,6 +31,7 @@ final class MetadataDraft {
     final List<Token> tokens;
     List<Grant> pastRights;
     final List<Quota> quotas;
+    final SortedSet<String> unclearNames;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
 
@@ -45,6 +48,7 @@ final class MetadataDraft {
         tokens = new ArrayList<>(base.tokens());
         pastRights = base.pastRights();
         quotas = new ArrayList<>(base.quotas());
+        unclearNames = new TreeSet<>(base.unclearNames());
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
@@ -96,6 +100,7 @@ final class MetadataDraft {
                 && tokens.equals(base.tokens())
                 && pastRights.equals(base.pastRights())
                 && quotas.equals(base.quotas())
+                && List.copyOf(unclearNames).equals(base.unclearNames())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
                 && clusterVersion == base.clusterVersion()
@@ -116,6 +121,7 @@ final class MetadataDraft {
                 base.changes(),
                 pastRights,
                 clusterVersion,
-                quotas);
+                quotas,
+                List.copyOf(unclearNames));
     }
 }

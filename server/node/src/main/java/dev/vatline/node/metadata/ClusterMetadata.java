@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     must not outlive their entries.
  * @param pastRights for each holder, those of its tokens that are gone
  * @param clusterVersion see {@link ClusterVersion}
+ * @param unclearNames records' components whose meaning an earlier release let a migration change. The raise to version 6 finds them.
  */
 public record ClusterMetadata(
         long fingerprint,
@@ -42,7 +43,8 @@ public record ClusterMetadata(
         List<AuditEntry> changes,
         List<Grant> pastRights,
         int clusterVersion,
-        List<Quota> quotas) {
+        List<Quota> quotas,
+        List<String> unclearNames) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -61,6 +63,7 @@ public record ClusterMetadata(
         changes = List.copyOf(changes);
         pastRights = List.copyOf(pastRights);
         quotas = List.copyOf(quotas);
+        unclearNames = List.copyOf(unclearNames);
     }
 
     /** One that nobody has amended. It has the oldest version, since a node with an empty folder starts from it in any cluster. */
@@ -83,6 +86,7 @@ public record ClusterMetadata(
                 List.of(),
                 List.of(),
                 Versions.OF_RELEASE.oldest(),
+                List.of(),
                 List.of());
     }
 
@@ -102,7 +106,8 @@ public record ClusterMetadata(
                 latest,
                 pastRights,
                 clusterVersion,
-                quotas);
+                quotas,
+                unclearNames);
     }
 
     public ClusterMetadata withFingerprint(long other) {
@@ -117,7 +122,8 @@ public record ClusterMetadata(
                 changes,
                 pastRights,
                 clusterVersion,
-                quotas);
+                quotas,
+                unclearNames);
     }
 
     public ClusterMetadata withClusterVersion(int other) {
@@ -132,7 +138,8 @@ public record ClusterMetadata(
                 changes,
                 pastRights,
                 other,
-                quotas);
+                quotas,
+                unclearNames);
     }
 
     public ClusterMetadata withVersion(long version) {
@@ -154,7 +161,8 @@ public record ClusterMetadata(
                 changes,
                 pastRights,
                 clusterVersion,
-                quotas);
+                quotas,
+                unclearNames);
     }
 
     /** Whether it may have gone on without versions that were lost. */
@@ -292,7 +300,11 @@ public record ClusterMetadata(
         out.list(tokens, Token::write).number(restoredKernels);
         out.list(changes, AuditEntries::write);
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
-        return out.list(quotas, Quota::write).finish();
+        out.list(quotas, Quota::write);
+        if (!unclearNames.isEmpty()) {
+            out.list(unclearNames, (name, to) -> to.text(name));
+        }
+        return out.finish();
     }
 
     /**
@@ -318,7 +330,8 @@ public record ClusterMetadata(
                     in.list(AuditEntries::read),
                     in.list(from -> Grant.decode(from.bytes())),
                     Math.max(clusterVersion, Versions.V5),
-                    in.list(Quota::read));
+                    in.list(Quota::read),
+                    in.remaining() > 0 ? in.list(Decoder::text) : List.of());
         });
         int nodes = metadata.map.nodes().size();
         if (metadata.firstMembers.size() != metadata.map.kernels().size() + 1

@@ -70,14 +70,16 @@ public sealed interface MetadataChange {
      * Raises the {@link ClusterVersion}. The node that passes this on has found that every node has it.
      *
      * @param vouched the words that answered its conditions. It is absent from release 0.5.0, which does not know those.
+     * @param unclearNames to add to {@link ClusterMetadata#unclearNames}
      */
-    record Raise(int version, Optional<List<String>> vouched) implements MetadataChange {
-        public Raise(int version, List<String> vouched) {
-            this(version, Optional.of(List.copyOf(vouched)));
+    record Raise(int version, Optional<List<String>> vouched, Optional<List<String>> unclearNames)
+            implements MetadataChange {
+        public Raise(int version, List<String> vouched, List<String> unclearNames) {
+            this(version, Optional.of(List.copyOf(vouched)), Optional.of(List.copyOf(unclearNames)));
         }
 
         public Raise(int version) {
-            this(version, List.of());
+            this(version, List.of(), List.of());
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Lists the programs that an earlier release deployed, and that a rule of this release affects. It loads their jars, but no trusted
@@ -27,6 +28,12 @@ import java.util.Set;
 final class ProgramsCheck {
     private final Set<List<String>> seen = new HashSet<>();
     private final Set<Concern> concerns = new LinkedHashSet<>();
+    private final Set<String> unclearNames = new TreeSet<>();
+
+    /** The components whose meaning may differ between two forms of a record. */
+    List<String> unclearNames() {
+        return List.copyOf(unclearNames);
+    }
 
     List<Concern> concerns() {
         return List.copyOf(concerns);
@@ -113,13 +120,14 @@ final class ProgramsCheck {
                     program));
         }
         Set<String> changed = past.changedComponents();
+        changed.forEach(path -> unclearNames.add(path.substring(path.lastIndexOf('.') + 1)));
         if (!changed.isEmpty()) {
             concerns.add(Concern.beforeRaising(
                     ("A @Migration of the program %s may change the values of these components, and keeps their names."
-                                    + " The web can be shown an old promise's value under such a name, with nothing to say"
-                                    + " which form it is in. Add a form that renames them, and change the web's callers:%n%s")
+                                    + " The web can be shown an old promise's value in any form. So from version 6, JSON has \"@form\": NUMBER"
+                                    + " in each record, of any program, that is past its first form and has one of these names:%n%s")
                             .formatted(program, lines(changed)),
-                    "if each means the same in every form, or no web caller reads it any more",
+                    "if the web's callers are ready for that key",
                     Claim.NAMES,
                     program));
         }

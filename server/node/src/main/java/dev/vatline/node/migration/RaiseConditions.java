@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 public final class RaiseConditions {
     private final Probe probe;
     private final List<Concern> concerns = new ArrayList<>();
+    private final List<String> unclearNames = new ArrayList<>();
     private final List<OldCutWait> waits = new ArrayList<>();
 
     /** Why some of the cluster could not be checked. No vouch answers these. */
@@ -32,6 +33,7 @@ public final class RaiseConditions {
             ProgramsCheck programs = new ProgramsCheck();
             HostRows.ofCluster(probe).forEach(host -> programs.check(new StoredPrograms(host)));
             concerns.addAll(programs.concerns());
+            unclearNames.addAll(programs.unclearNames());
             waits.addAll(OldCutWait.findAll(probe));
             Map<String, List<String>> stepsByVat = waits.stream()
                     .collect(Collectors.groupingBy(
@@ -73,7 +75,7 @@ public final class RaiseConditions {
             throw new UnansweredException("the version was not raised, and nothing has changed.", reasons);
         }
         waits.forEach(wait -> wait.run(probe));
-        return new MetadataChange.Raise(version, vouched);
+        return new MetadataChange.Raise(version, vouched, unclearNames);
     }
 
     private List<String> texts(Stream<Concern> some) {

@@ -2,6 +2,8 @@ package dev.vatline.platform.wire;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Versions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node says to a client, one to a packet. */
@@ -32,8 +34,15 @@ public sealed interface FromNode {
      * @param map null unless it is newer than the client's
      * @param version the one that this connection speaks: the cluster's, or the client's newest if that is older
      * @param mostPacketBytes the largest request that this node reads.
+     * @param unclearNames records' components whose meaning differs between forms. They are sent from version 6.
      */
-    record Welcome(int node, long fingerprint, @Nullable ClusterMap map, int version, int mostPacketBytes)
+    record Welcome(
+            int node,
+            long fingerprint,
+            @Nullable ClusterMap map,
+            int version,
+            int mostPacketBytes,
+            List<String> unclearNames)
             implements FromNode {
         private void write(Encoder out) {
             out.number(node)
@@ -41,6 +50,9 @@ public sealed interface FromNode {
                     .optional(map, ClusterMap::write)
                     .number(version)
                     .number(mostPacketBytes);
+            if (version >= Versions.V6) {
+                out.list(unclearNames, (name, to) -> to.text(name));
+            }
         }
 
         private static Welcome read(Decoder in) {
@@ -48,7 +60,13 @@ public sealed interface FromNode {
             long fingerprint = in.number();
             ClusterMap map = in.optional(ClusterMap::read);
             int version = in.count();
-            return new Welcome(node, fingerprint, map, version, in.count());
+            return new Welcome(
+                    node,
+                    fingerprint,
+                    map,
+                    version,
+                    in.count(),
+                    version >= Versions.V6 ? in.list(Decoder::text) : List.of());
         }
     }
 

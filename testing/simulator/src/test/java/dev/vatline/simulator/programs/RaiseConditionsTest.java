@@ -199,7 +199,7 @@ class RaiseConditionsTest {
 
     @Test
     void aRaiseFromTheLastReleasesCommandIsRefused() {
-        assertThat(amend(new MetadataChange.Raise(Versions.V6, Optional.empty()))
+        assertThat(amend(new MetadataChange.Raise(Versions.V6, Optional.empty(), Optional.empty()))
                         .reason())
                 .contains("only the new release's `vatline cluster-version`");
     }

@@ -204,7 +204,7 @@ class LostMapVersionsTest {
     @Test
     void theRaiseIsMadeAgainOnlyOnceEveryNodeIsUpAndOutlastsARestart() {
         start(Loss.THE_ONLY_ONE_OLD, World.plan().clusterVersion(Versions.V5));
-        operator.amend(new MetadataChange.Raise(Versions.V6));
+        operator.amend(new MetadataChange.Raise(Versions.V6, List.of("names:books"), List.of("amount")));
         suffer(Loss.THE_ONLY_ONE_OLD);
         issue("later");
         world.node("west-1").crash();
@@ -217,7 +217,8 @@ class LostMapVersionsTest {
         world.run(A_WHILE);
 
         assertThat(world.nodes())
-                .allMatch(node -> node.metadata().clusterVersion() == Versions.V6 && hasToken(node, "later"));
+                .allMatch(node -> node.metadata().clusterVersion() == Versions.V6 && hasToken(node, "later"))
+                .allMatch(node -> node.metadata().unclearNames().equals(List.of("amount")));
     }
 
     private void start(Loss loss) {

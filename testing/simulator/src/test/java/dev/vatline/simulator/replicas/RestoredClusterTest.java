@@ -11,6 +11,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A cluster is replaced, at its own addresses, by one that is restored from its backup and has a map of no later version. */
@@ -40,7 +41,7 @@ class RestoredClusterTest {
                 _ -> new Connection.Listener() {
                     @Override
                     public void received(Connection connection, byte[] packet) {
-                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0).encode());
+                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0, List.of()).encode());
                     }
 
                     @Override
