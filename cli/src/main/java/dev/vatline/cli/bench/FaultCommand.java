@@ -30,7 +30,9 @@ final class FaultCommand extends Benchmark {
                 "restart-all: every node restarts in turn.",
                 "uplink: it reaches only its own region.",
                 "pair: it and a neighbour lose each other.",
-                "zone: its whole zone goes silent."
+                "zone: its whole zone goes silent.",
+                "two: it and another replica of its kernel die.",
+                "region: its whole region dies. This needs --spread."
             })
     private Mishap mishap = Mishap.KILL;
 
@@ -52,6 +54,9 @@ final class FaultCommand extends Benchmark {
             description = "Of the timed chains. By default near for pair, and otherwise far.")
     private ChainBench.@Nullable Shape shape;
 
+    @Option(names = "--keyed", description = "Send each chain with an idempotency key, in a named session.")
+    private boolean keyed;
+
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the peak load.")
     private double scale = 1;
 
@@ -64,8 +69,9 @@ final class FaultCommand extends Benchmark {
     @Override
     Figures measure() {
         int nodes = Objects.requireNonNullElse(nodesOption, mishap == Mishap.ZONE ? 18 : 9);
-        int leastPerRegion = !spread ? 3 : mishap == Mishap.PAIR ? 2 : 1;
+        int leastPerRegion = !spread ? 3 : mishap == Mishap.PAIR || mishap == Mishap.TWO ? 2 : 1;
         requireWithin("--nodes", nodes, 3L * leastPerRegion, ClusterPlan.MOST_NODES);
+        require(spread || mishap != Mishap.REGION, "only kernels that are spread outlive a region: add --spread");
         requireWithin("--seconds", seconds, 1, MOST_SECONDS);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
         require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
@@ -73,6 +79,7 @@ final class FaultCommand extends Benchmark {
                 mishap,
                 shape == null ? mishap.usualShape() : shape,
                 scale,
+                keyed,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(seconds),
                 seed);

@@ -83,7 +83,7 @@ class BenchIT {
     @EnumSource
     void chainsAreTimedThroughEachFault(Mishap mishap) throws Exception {
         JsonNode figures = figures(start("fault %s --spread --nodes %d --scale 0.1 --warm-up 0 --seconds 2"
-                .formatted(mishap, mishap == Mishap.PAIR ? 6 : 3)));
+                .formatted(mishap, mishap == Mishap.PAIR || mishap == Mishap.TWO ? 6 : 3)));
 
         assertThat(figures.get("chains").asInt()).isGreaterThanOrEqualTo(79);
         assertThat(figures.get("worst_over_floor_ms").asDouble()).isPositive().isFinite();

@@ -99,6 +99,10 @@ public final class Health {
         return 2 * lost >= seat.holders().size();
     }
 
+    public ClusterMap map() {
+        return map;
+    }
+
     /** Whether every kernel has a leader that is running it. */
     public boolean isServing() {
         return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));

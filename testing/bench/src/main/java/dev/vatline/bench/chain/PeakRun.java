@@ -24,11 +24,11 @@ public final class PeakRun {
 
     /** The usual settings: far chains beside this multiple of the peak. */
     public static ChainBench.Settings farChains(double scale, Duration warmUp, Duration length, long seed) {
-        return chains(ChainBench.Shape.FAR, scale, warmUp, length, seed);
+        return chains(ChainBench.Shape.FAR, scale, /* keyed= */ false, warmUp, length, seed);
     }
 
     public static ChainBench.Settings chains(
-            ChainBench.Shape shape, double scale, Duration warmUp, Duration length, long seed) {
+            ChainBench.Shape shape, double scale, boolean keyed, Duration warmUp, Duration length, long seed) {
         return new ChainBench.Settings(
                 shape,
                 ChainBench.Load.PEAK,
@@ -36,7 +36,7 @@ public final class PeakRun {
                 VATS_PER_NODE,
                 CHAINS_PER_SECOND,
                 false,
-                false,
+                keyed,
                 false,
                 DELAY_MILLIS,
                 warmUp,

@@ -22,10 +22,17 @@ public final class FaultBench {
      * What to run.
      *
      * @param scale multiplies the peak load
+     * @param keyed whether each chain has an idempotency key, in a named session
      * @param length how long the fault lasts
      */
     public record Settings(
-            Mishap mishap, ChainBench.Shape shape, double scale, Duration warmUp, Duration length, long seed) {}
+            Mishap mishap,
+            ChainBench.Shape shape,
+            double scale,
+            boolean keyed,
+            Duration warmUp,
+            Duration length,
+            long seed) {}
 
     /** Chains go on for this long once every node has its leads back, since it may run cold code for them. */
     static final Duration AFTERMATH = Duration.ofSeconds(3);
@@ -58,7 +65,8 @@ public final class FaultBench {
     private Figures run() {
         Duration longest =
                 Results.PATIENCE.multipliedBy(cluster.nodes().size() + 2L).plus(settings.length);
-        var load = PeakRun.chains(settings.shape, settings.scale, settings.warmUp, longest, settings.seed);
+        var load =
+                PeakRun.chains(settings.shape, settings.scale, settings.keyed, settings.warmUp, longest, settings.seed);
         var played = new CompletableFuture<Course>();
         // From the last region, far and near chains start in the victim's.
         Figures figures = PeakRun.run(
@@ -84,7 +92,7 @@ public final class FaultBench {
     private Course play(ChainLog chains, Figures figures) {
         long calmNanos = System.nanoTime();
         OpenLoop.sleep(settings.length.dividedBy(3).plus(UNDER_WAY));
-        Cast cast = Cast.of(cluster);
+        Cast cast = Cast.of(cluster, settings.mishap);
         try (Inspector witness = cluster.inspectorAt(cast.witness())) {
             Striker striker = new Striker(cluster, cast, witness, figures);
             Terms terms = new Terms();

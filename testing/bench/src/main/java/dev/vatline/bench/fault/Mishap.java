@@ -20,7 +20,11 @@ public enum Mishap {
     /** It and another node of its region lose each other. */
     PAIR,
     /** Every node of its zone freezes. */
-    ZONE;
+    ZONE,
+    /** Its process ends, and so does that of another replica of its kernel: the one beside it, if there is one. */
+    TWO,
+    /** Every process of its region ends. */
+    REGION;
 
     /** One whose chains meet this fault. A far chain never passes between two nodes of one region. */
     public Shape usualShape() {

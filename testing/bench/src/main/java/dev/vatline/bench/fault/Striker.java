@@ -47,27 +47,25 @@ final class Striker {
     void inflict(Mishap mishap, Duration length) {
         long endNanos = System.nanoTime() + length.toNanos();
         switch (mishap) {
-            case KILL -> {
-                victim.kill();
-                checkSilent(List.of(victim));
+            case KILL, TWO, REGION -> {
+                cast.struck().parallelStream().forEach(LocalNode::kill);
+                checkSilent(cast.struck());
             }
-            case PAUSE -> freeze(List.of(victim));
+            case PAUSE, ZONE -> freeze(cast.struck());
             case SLOW_DISK -> slowDisk(endNanos);
             case SLOW_NODE -> slowNode(length);
             case RESTART_ALL -> restartAll();
             case UPLINK -> cut(Rule.ELSEWHERE, distantNode());
             case PAIR -> cut(cast.neighbour().name(), cast.neighbour());
-            case ZONE -> freeze(cast.zone());
         }
         OpenLoop.sleepUntil(endNanos);
     }
 
     void heal(Mishap mishap) {
         switch (mishap) {
-            case KILL -> victim.start();
-            case PAUSE, SLOW_NODE -> victim.resume();
+            case KILL, TWO, REGION -> cast.struck().forEach(LocalNode::start);
+            case PAUSE, SLOW_NODE, ZONE -> cast.struck().forEach(LocalNode::resume);
             case SLOW_DISK, UPLINK, PAIR -> cluster.setConditions(calm);
-            case ZONE -> cast.zone().forEach(LocalNode::resume);
             case RESTART_ALL -> {}
         }
     }
