@@ -61,6 +61,9 @@ final class OpenReplica implements Replica {
     /** What a whole member had when it met damage, until it is a member again. */
     private @Nullable Memory beforeDamage;
 
+    /** Where the snapshot ends that this process is installing, until it is a member again. */
+    private @Nullable LogPosition installing;
+
     private @Nullable Stashed stashed;
     private Loop.@Nullable Timer ticker;
 
@@ -261,7 +264,7 @@ final class OpenReplica implements Replica {
         if (!recovery.damage().isEmpty()) {
             warnOnce("is damaged", recovery.damage());
             scope.schedule(REREAD_NANOS, this::rereadIfWaiting);
-        } else if (memory != null && !recovery.files().log().last().isBehind(memory.synced)) {
+        } else if (memory != null && hasKept(memory, recovery.files().log().last())) {
             join(recovery, memory.hardState);
             return;
         }
@@ -272,6 +275,11 @@ final class OpenReplica implements Replica {
         }
         memory = null;
         enterGate(recovery);
+    }
+
+    /** A snapshot may end in an earlier term than the log that it replaces, whose end then never committed. */
+    private boolean hasKept(Memory had, LogPosition last) {
+        return !last.isBehind(had.synced) || last.equals(installing);
     }
 
     private void enterGate(Recovery recovery) {
@@ -315,6 +323,7 @@ final class OpenReplica implements Replica {
         scope.offload(() -> recovery.adopt(hardState, salt), () -> {
             trouble.clear();
             beforeDamage = null;
+            installing = null;
             Member member = new Member(context, scope, recovery, floor, this::install);
             phase = new Serving(member);
             member.start();
@@ -344,6 +353,7 @@ final class OpenReplica implements Replica {
     private void install(long generation, Mark mark) {
         HardState hardState = ((Serving) phase).member().hardState();
         long salt = context.random().nextLong();
+        installing = mark.position();
         LOGGER.info(
                 "Group {} installs a snapshot at entry {}",
                 group(),

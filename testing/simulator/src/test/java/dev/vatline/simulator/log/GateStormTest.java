@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded runs of {@link GateStorm}. Set {@code -Dgate.seeds=FROM-TO} for more. */
 final class GateStormTest {
@@ -48,18 +47,12 @@ final class GateStormTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a snapshot sends a voter back to the gate: see SnapshotOfAnOlderTermTest",
-            withExceptions = AssertionError.class)
-    void itRecoversFromThisStormToo() {
+    void aVoterThatGetsASnapshotOfAnOlderTermDoesNotWaitAtTheGate() {
         assertThat(new Symptom().apply(61_092_868)).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "snapshots send two survivors back to the gate: see SnapshotOfAnOlderTermTest",
-            withExceptions = AssertionError.class)
-    void itRecoversFromThisStormAfterOneOverride() {
+    void survivorsThatGetSnapshotsOfAnOlderTermNeedNoSecondOverride() {
         assertThat(new Symptom().apply(720_016_572)).isEmpty();
     }
 

@@ -7,7 +7,6 @@ import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A voter led for a moment, so its log ends in a later term than the snapshot that it is sent. The third has just died. */
 class SnapshotOfAnOlderTermTest {
@@ -18,7 +17,6 @@ class SnapshotOfAnOlderTermTest {
     private Machine usurper;
 
     @Test
-    @ExpectedToFail(value = "the snapshot is taken for a disk that went back", withExceptions = AssertionError.class)
     void theOtherTwoGoOn() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             loseTheThird(seed);
