@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ChainCommand.class,
             CallsCommand.class,
+            CallersCommand.class,
             PromisesCommand.class,
             OverloadCommand.class,
             FaultCommand.class,

@@ -67,6 +67,16 @@ class BenchIT {
         assertThat(figures.get("entries_after").asInt()).isZero();
     }
 
+    @Test
+    void noWayInIsFasterThanOneRoundTripBetweenRegions() throws Exception {
+        JsonNode figures = figures(start("callers --nodes 3 --calls 1"));
+
+        for (String way : List.of("call", "once", "lookup", "websocket", "post", "keyed_post")) {
+            assertThat(figures.get(way + "_near_p50_ms").asDouble()).isGreaterThanOrEqualTo(80);
+            assertThat(figures.get(way + "_far_p50_ms").asDouble()).isGreaterThanOrEqualTo(80);
+        }
+    }
+
     /** The request and each of ten hops wait for a sync of their own. */
     @Test
     void slowSyncsAreFoundInTheSlowestChainsCommits() throws Exception {
