@@ -24,6 +24,7 @@ import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.VatMeters;
 import dev.vatline.kernel.vat.Vats;
+import dev.vatline.kernel.vat.Wait;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
 
@@ -42,43 +43,59 @@ public record Scheduler(
         Errands errands,
         VatMeters meters,
         Protocol protocol) {
-    /** How often a vat looks whether its program has been loaded. */
-    private static final long LOADING_MILLIS = 25;
-
     /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
     public int run(long id, int budget, Slice slice) {
         Vat vat = vats.editIfHere(id);
-        if (vat == null || moves.isStopped(id)) {
+        if (vat == null) {
             return 1;
+        }
+        Wait wait = startSlice(vat);
+        int steps = 0;
+        if (wait == Wait.NONE) {
+            TimeWaits.sliceStarts(vat);
+            do {
+                wait = step(vat);
+                protocol.router.endStep();
+                wait = wait == Wait.NONE ? waitAfterStep(vat) : wait;
+            } while (++steps < budget && wait == Wait.NONE && !slice.isOver(steps));
+            TimeWaits.sliceEnds(vat);
+        }
+        endSlice(vat, wait);
+        return Math.max(1, steps);
+    }
+
+    /** Returns what keeps a vat from its whole slice. No step can bring these waits about. */
+    private Wait startSlice(Vat vat) {
+        if (moves.isStopped(vat.id)) {
+            return Wait.MOVE;
         }
         meters.start(vat);
         if (vat.isEnding) {
-            heldTurns.remove(id);
-        } else if (!turns.isReady(vat)) {
-            pacing.postpone(vat, LOADING_MILLIS);
-            return 1;
+            heldTurns.remove(vat.id);
+            return Wait.NONE;
         }
+        return turns.isReady(vat) ? Wait.NONE : Wait.PROGRAM;
+    }
 
-        int steps = 0;
-        boolean hasMore;
-        TimeWaits.sliceStarts(vat);
-        do {
-            hasMore = vat.isEnding ? ending.step(vat) : step(vat);
-            protocol.router.endStep();
-            steps++;
-            hasMore &= vat.isSession
-                    || vat.isEnding
-                    || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
-                    || heldTurns.has(id)
-                    || continuations.cutWaits.isSweeping(id);
-        } while (hasMore && vat.pauseMillis == 0 && steps < budget && !slice.isOver(steps));
-        TimeWaits.sliceEnds(vat);
-        if (vat.pauseMillis > 0) {
-            pacing.postpone(vat, vat.pauseMillis);
-        } else {
-            vats.endSlice(vat, hasMore);
+    private Wait waitAfterStep(Vat vat) {
+        if (vat.isShortOfHeap) {
+            return Wait.HEAP;
         }
-        return steps;
+        boolean hasMore = vat.isSession
+                || vat.isEnding
+                || !(vat.inbox.isEmpty() && vat.notices.isEmpty())
+                || heldTurns.has(vat.id)
+                || continuations.cutWaits.isSweeping(vat.id);
+        return hasMore ? Wait.NONE : Wait.MAIL;
+    }
+
+    private void endSlice(Vat vat, Wait wait) {
+        vat.isShortOfHeap = false;
+        if (wait.pollMillis > 0) {
+            pacing.postpone(vat, wait.pollMillis);
+        } else if (wait != Wait.MOVE) {
+            vats.endSlice(vat, wait == Wait.NONE);
+        }
     }
 
     public void ring(Alarms.Alarm alarm, Slice slice) {
@@ -120,28 +137,32 @@ public record Scheduler(
         return moves.isAwaited(vat) || !vats.isOpen(vat) ? Timers.NONE : heldTurns.firstDueMillis(vat);
     }
 
-    /** Returns false if there was nothing to do. */
-    private boolean step(Vat vat) {
+    /** Takes one step, or returns why it cannot. */
+    private Wait step(Vat vat) {
+        if (vat.isEnding) {
+            return ending.step(vat) ? Wait.NONE : Wait.MAIL;
+        }
         if (continuations.cutWaits.isSweeping(vat.id)) {
             continuations.cutWaits.sweep(vat.id);
-            return true;
+            return Wait.NONE;
         }
         if (turns.timeWaits.has(vat.id)) {
-            return false;
+            return Wait.TIME;
         }
         if (turns.heapWaits.holdsUp(vat)) {
-            return true;
+            return Wait.HEAP;
         }
         if (heldTurns.has(vat.id)) {
-            return parking.finishHeld(vat);
+            return parking.finishHeld(vat) ? Wait.NONE : Wait.LARGE_VALUES;
         }
         vat.awaitedHeapBytes = 0;
         if (vat.isSession && sessions.step(vat.id)) {
-            return true;
+            return Wait.NONE;
         }
-        if (vat.isSession && !sessions.mayRead(vat.id)) {
-            return false;
-        }
+        return vat.isSession && !sessions.mayRead(vat.id) ? Wait.CLIENT : takeNext(vat);
+    }
+
+    private Wait takeNext(Vat vat) {
         if (vat.inbox.isEmpty() && vat.notices.head() >= vat.noticesFirst) {
             vat.noticesFirst = vat.notices.tail();
         }
@@ -151,9 +172,9 @@ public record Scheduler(
             read(vat, vats.inboxes.get(vat.id, vat.inbox.head()));
             vat.noticesFirst = vat.notices.tail();
         } else {
-            return false;
+            return Wait.MAIL;
         }
-        return true;
+        return Wait.NONE;
     }
 
     private void notice(Vat vat, long name) {

@@ -34,9 +34,7 @@ public final class HeapWaits {
         }
         boolean waits = !claims(vat.id, vat.awaitedHeapBytes);
         TimeWaits.noteHeapWait(vat, waits, store.timeMillis());
-        if (waits) {
-            vat.pauseMillis = HeapClaims.POLL_MILLIS;
-        }
+        vat.isShortOfHeap |= waits;
         return waits;
     }
 

@@ -85,7 +85,6 @@ public final class ObjectThrottle {
     /** Puts off a vat's slice. Its mail waits, and does not wake it sooner. */
     public void postpone(Vat vat, long millis) {
         vats.noteBacklog(vat, false);
-        vat.pauseMillis = 0;
         alarms.set(
                 store.timeMillis() + millis,
                 new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));

@@ -36,8 +36,8 @@ public final class Vat {
     @Nullable
     TimerSeal timerSeal;
 
-    /** Set by a turn that ends its slice. It is not stored. */
-    public long pauseMillis;
+    /** Set by a step that ends its slice with {@link Wait#HEAP}. It is not stored. */
+    public boolean isShortOfHeap;
 
     /** Whether its last turn must wait for its {@linkplain VatThrottle ration}. It is not stored. */
     boolean isTurnDeferred;
