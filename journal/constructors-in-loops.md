@@ -35,5 +35,27 @@ named, the `equals`, `hashCode` and `toString` of each object that is made, and 
 A new `static final` object in a class whose other constant a loop reads needs a vouch, since one static block makes both.
 
 A third reading, also by a model, found seven more. Five have ended. An object that `K::new` makes now counts like one that `new` makes. The three methods of the JDK that can list an enum
-whose class is not named, as `EnumSet.complementOf(EnumSet.of(home))` does, now reach all of the program's enums. Two are a known issue: an argument's own `equals` or `compareTo`, and a class's supertypes. Counting every class
+whose class is not named, as `EnumSet.complementOf(EnumSet.of(home))` does, now reach all of the program's enums. Two were left for a while: an argument's own `equals` or `compareTo`, and a class's supertypes. Counting every class
 that an argument can hold would end the first. But any constructor with a branch would then need a vouch for each new constant or component in its arguments.
+
+## The objects at hand
+
+**Problem.** The two cases that were left are one kind: a class steers the code in a way that no instruction names. Looking for that kind found more. An enum's field gets its value in a static block that nothing reached. Constants
+could change places. A method reference, and a call through a plain interface to a durable object, were followed only to the type that they name. A library can call any method by reflection.
+
+| Option | Verdict |
+|---|---|
+| Count every class of the program | Any changed `toString` would need a vouch. |
+| Put all of each argument's class into the fingerprint | Each new component or currency would need a vouch, which is the most ordinary upgrade. |
+| The same, but only if the code calls a JDK method that can look inside an object | It needs a list of harmless methods, and `HashMap.put` would not be on it. |
+| **Count hand-written code, and compare shapes between the two versions** | Chosen. |
+
+`HeldTypes` follows the generic types of the parameters, and of the durable fields that are read, through components and subtypes. `ObjectsAtHand` adds the classes that the code makes. For those classes:
+
+- Each method that overrides one of the JDK's or a library's is reached, and so is each that has the name of a call through any of its types. The methods that the compiler writes for a record are not, since they follow from its components.
+- Components, constants with their ordinals, and supertypes are lines of a list. The new version's list must have the old one's lines, in order. A digest could not tell an addition from a removal. An addition is harmless because it only lets callers
+  pass values that they could not pass before, and arguments were never compared. A constant that is put in the middle moves the later ordinals, so it needs a vouch.
+- If the code hands an object to a library class that leads to reflection, the whole of each class counts.
+- The JDK's ways to list an enum without naming it now reach the enums at hand, where they reached all.
+
+**Changed tests.** `aChangedOrderOfArgumentsNeedsAVouch` and `aChangedSupertypeNeedsAVouch` are no longer expected to fail. New cases cover 17 changes that need a vouch and 10 that do not.

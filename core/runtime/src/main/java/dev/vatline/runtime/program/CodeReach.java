@@ -107,6 +107,7 @@ final class CodeReach {
     private final Map<List<String>, Map<Method, List<Method>>> callees = new HashMap<>();
     private final Map<String, List<String>> plainSubtypes = new HashMap<>();
     private final Map<Method, Optional<MethodModel>> models = new HashMap<>();
+    private final Map<String, List<Class<?>>> outsideTypes = new HashMap<>();
     private final Map<Method, Flow> flows = new HashMap<>();
 
     CodeReach(Map<String, ClassModel> classes) {
@@ -161,7 +162,7 @@ final class CodeReach {
     }
 
     /** The field that an instruction names, if one of the program's classes declares it. */
-    private Optional<Field> ownField(FieldInstruction access, ClassLoader loader) {
+    Optional<Field> ownField(FieldInstruction access, ClassLoader loader) {
         for (String owner : lineage(access.owner().asInternalName())) {
             try {
                 return Optional.of(Class.forName(owner.replace('/', '.'), false, loader)
@@ -442,7 +443,7 @@ final class CodeReach {
     }
 
     /** A call through a type that is not the program's cannot be followed, so making such an object counts as running it, as with a lambda. */
-    List<Method> callableFromOutside(String made) {
+    private List<Method> callableFromOutside(String made) {
         if (!classes.containsKey(made) || isDurable(made)) {
             return List.of();
         }
@@ -496,8 +497,31 @@ final class CodeReach {
         return classes.containsKey(name) && parentOutside(name).equals("java/lang/Enum");
     }
 
-    Stream<String> enums() {
-        return classes.keySet().stream().filter(this::isEnum).sorted();
+    ClassModel modelOf(String name) {
+        return Objects.requireNonNull(classes.get(name));
+    }
+
+    /** The program's classes that are of a type, which may be anyone's. It loads none of them. */
+    List<String> subtypesOf(Class<?> type, ClassLoader loader) {
+        String name = SourceLines.nameOf(type);
+        return classes.keySet().stream()
+                .filter(each -> ancestry(each).contains(name)
+                        || outsideTypesOf(each, loader).stream().anyMatch(type::isAssignableFrom))
+                .toList();
+    }
+
+    /** The nearest supertypes that are not the program's, of a class that is. */
+    List<Class<?>> outsideTypesOf(String name, ClassLoader loader) {
+        return outsideTypes.computeIfAbsent(
+                name,
+                _ -> ancestry(name).stream()
+                        .map(this::modelOf)
+                        .flatMap(level -> Stream.concat(level.superclass().stream(), level.interfaces().stream()))
+                        .map(ClassEntry::asInternalName)
+                        .filter(parent -> !has(parent))
+                        .distinct()
+                        .flatMap(parent -> StartedWork.load(parent, loader))
+                        .toList());
     }
 
     boolean isDurable(String name) {
@@ -510,6 +534,11 @@ final class CodeReach {
                 .superclass()
                 .map(ClassEntry::asInternalName)
                 .orElse("");
+    }
+
+    /** Whose member it is, if no class of the program's has it: a program's class may inherit a library's. */
+    String ownerOutside(String name) {
+        return has(name) ? parentOutside(name) : name;
     }
 
     /** Its {@link #lineage}, and then the program's interfaces that it has. */

@@ -5,6 +5,7 @@ import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.runtime.program.CodeReach.Method;
 import dev.vatline.runtime.program.RecordCode.Absence;
 import dev.vatline.runtime.program.StartedWork.Start;
+import dev.vatline.runtime.program.StartingCode.Fingerprint;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RecordShape;
 import dev.vatline.values.SavedNames;
@@ -12,10 +13,11 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.constant.ConstantDescs;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,14 +43,23 @@ public final class Conduct {
      * @param work of each constructor, by its descriptor
      * @param fingerprint of all the code that its constructors and migrations can reach
      */
-    record OfClass(
-            Set<String> constructed,
-            Map<String, Map<Start, Long>> work,
-            List<OfMigration> migrations,
-            String fingerprint) {}
+    record OfClass(Set<String> constructed, Map<String, Work> work, List<OfMigration> migrations, String fingerprint) {}
 
     /** @param given what it is sure to assign or fill */
-    record OfMigration(Set<String> given, Map<Start, Long> work) {}
+    record OfMigration(Set<String> given, Work work) {}
+
+    /** What one constructor or migration starts, and what may decide how often. */
+    record Work(Map<Start, Long> starts, Fingerprint fingerprint) {
+        static final Work NONE = new Work(Map.of(), Fingerprint.NONE);
+
+        /** A loop or a branch is not the same as in a later version if the objects that it can get have lost a shape there. */
+        Map<Start, Long> startsBefore(Work next) {
+            return next.fingerprint.keepsTheShapesOf(fingerprint)
+                    ? starts
+                    : starts.entrySet().stream()
+                            .collect(Collectors.toMap(each -> each.getKey().withAnotherGuard(), Map.Entry::getValue));
+        }
+    }
 
     /** By saved name. */
     final Map<String, OfClass> classes = new TreeMap<>();
@@ -88,11 +99,12 @@ public final class Conduct {
         SchemaBuilder builder = new SchemaBuilder(code);
         for (ObjectType type : types) {
             builder.addClass(type);
+            StartedWork started = new StartedWork(code, types, type.type());
             conduct.addClass(
                     type,
                     code,
-                    new StartedWork(code, types, type.type()),
-                    new StartingCode(code, jar.libraries(), type.type()),
+                    started,
+                    new StartingCode(code, jar.libraries(), type.type(), started::takesMessages),
                     builder.needsConstructor(type));
         }
         builder.records().forEach((record, paths) -> conduct.addRecord(record, paths, code));
@@ -112,7 +124,10 @@ public final class Conduct {
             StartedWork started,
             StartingCode starting,
             Predicate<Field> needsConstructor) {
-        Function<Method, Map<Start, Long>> work = root -> started.of(root, starting.fingerprint(List.of(root)));
+        Function<Executable, Work> work = root -> {
+            Fingerprint fingerprint = starting.fingerprint(List.of(root));
+            return new Work(started.of(Method.of(root), fingerprint.code()), fingerprint);
+        };
         Map<String, Field> fields = new TreeMap<>();
         type.slots().forEach((name, slot) -> fields.put(Schema.fieldPath("", name), slot.field()));
         type.tables().forEach((name, table) -> fields.put(Schema.tablePath("", name), table.field()));
@@ -128,20 +143,25 @@ public final class Conduct {
                                         || setByOthers.contains(field.getName()))));
         List<OfMigration> migrations = type.migrations().stream()
                 .map(each -> new OfMigration(
-                        select(fields, FieldEffects.givenBy(each, code, type.type())),
-                        work.apply(Method.of(each.method()))))
+                        select(fields, FieldEffects.givenBy(each, code, type.type())), work.apply(each.method())))
                 .toList();
-        List<Method> constructors = code.methodsOf(SourceLines.nameOf(type.type()), ConstantDescs.INIT_NAME::equals);
-        List<Method> roots = Stream.concat(
-                        constructors.stream(), type.migrations().stream().map(each -> Method.of(each.method())))
+        List<Executable> constructors = Stream.<Executable>of(type.type().getDeclaredConstructors())
+                .sorted(Comparator.comparing(Conduct::descriptorOf))
+                .toList();
+        List<Executable> roots = Stream.concat(
+                        constructors.stream(), type.migrations().stream().map(each -> each.method()))
                 .toList();
         classes.put(
                 type.savedName(),
                 new OfClass(
                         constructed,
-                        constructors.stream().collect(Collectors.toMap(Method::descriptor, work)),
+                        constructors.stream().collect(Collectors.toMap(Conduct::descriptorOf, work)),
                         migrations,
-                        starting.fingerprint(roots)));
+                        starting.fingerprint(roots).text()));
+    }
+
+    private static String descriptorOf(Executable constructor) {
+        return Method.of(constructor).descriptor();
     }
 
     private void addRecord(RecordShape record, List<String> paths, CodeReach code) {

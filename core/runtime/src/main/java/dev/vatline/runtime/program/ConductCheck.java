@@ -2,6 +2,7 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.program.Conduct.OfClass;
 import dev.vatline.runtime.program.Conduct.OfMigration;
+import dev.vatline.runtime.program.Conduct.Work;
 import dev.vatline.runtime.program.RecordCode.Absence;
 import dev.vatline.runtime.program.RecordCode.Risk;
 import dev.vatline.runtime.program.Schema.Mark;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * sure to do too. It is compared with the newest version before it, which has answered for all the earlier ones.
  */
 public final class ConductCheck {
-    private static final OfMigration NO_MIGRATION = new OfMigration(Set.of(), Map.of());
+    private static final OfMigration NO_MIGRATION = new OfMigration(Set.of(), Work.NONE);
 
     private final Upgrade upgrade;
     private final Conduct before;
@@ -67,7 +68,7 @@ public final class ConductCheck {
     }
 
     private void checkClass(String type, OfClass next) {
-        OfClass last = before.classes.getOrDefault(type, new OfClass(Set.of(), Map.of("", Map.of()), List.of(), ""));
+        OfClass last = before.classes.getOrDefault(type, new OfClass(Set.of(), Map.of("", Work.NONE), List.of(), ""));
         for (int form = 1; form <= next.migrations().size() + 1 && saved(Schema.formPath(type, form)) != null; form++) {
             for (String field : next.constructed()) {
                 checkField(type, form, field, last, next);
@@ -113,22 +114,24 @@ public final class ConductCheck {
 
     /** A constructor is compared with the one that had its parameters, or else with the one that is most like it. */
     private void checkWork(String type, int form, OfClass last, OfClass next) {
-        Map<Start, Long> offered =
-                minus(migration(next, form).work(), migration(last, form).work());
-        Map<Start, Long> withdrawn =
-                minus(migration(last, form).work(), migration(next, form).work());
+        Work migrating = migration(next, form).work();
+        Map<Start, Long> migrated = migration(last, form).work().startsBefore(migrating);
+        Map<Start, Long> offered = minus(migrating.starts(), migrated);
+        Map<Start, Long> withdrawn = minus(migrated, migrating.starts());
         Set<String> unstarted = new TreeSet<>();
-        next.work().forEach((parameters, work) -> {
-            Map<Start, Long> same = last.work().get(parameters);
+        next.work().forEach((parameters, constructing) -> {
+            Map<Start, Long> work = constructing.starts();
+            Work same = last.work().get(parameters);
             (same == null ? last.work().values() : List.of(same))
                     .stream()
+                            .map(earlier -> earlier.startsBefore(constructing))
                             .map(earlier -> unpaid(owed(work, earlier, withdrawn), offered, minus(earlier, work)))
                             .min(Comparator.<Set<String>>comparingInt(Set::size).thenComparing(Set::toString))
                             .ifPresent(unstarted::addAll);
         });
         for (String what : unstarted) {
             boolean isCounted = next.work().values().stream()
-                    .flatMap(work -> work.keySet().stream())
+                    .flatMap(work -> work.starts().keySet().stream())
                     .noneMatch(
                             start -> start.what().equals(what) && !start.guard().isEmpty());
             String problem = isCounted
@@ -187,7 +190,7 @@ public final class ConductCheck {
         return made != null
                 && seen.add(what)
                 && made.work().values().stream()
-                        .flatMap(work -> work.keySet().stream())
+                        .flatMap(work -> work.starts().keySet().stream())
                         .anyMatch(start -> isWork(start.what(), seen));
     }
 

@@ -2,10 +2,15 @@ package dev.vatline.runtime.program;
 
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -15,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 /** What a program's jar has besides its own classes: the classes of the jars inside it, and everyone's resources. */
 final class Libraries {
     private static final Pattern NO_CONTENT = Pattern.compile("META-INF/(MANIFEST\\.MF|maven/.*)|.*/|.*\\.class");
+    private static final Pattern REFLECTS = Pattern.compile("""
+              java/lang/Class\\.(?!(cast|desiredAssertionStatus|get(Simple|Type)?Name|getComponentType|getResource.*|isArray)$).*
+            | java/lang/invoke/MethodHandles\\$Lookup\\..* | java/util/ServiceLoader\\..*
+            """, Pattern.COMMENTS);
 
     private final Map<String, byte[]> classes = new HashMap<>();
     private final Map<String, List<byte[]>> resources = new HashMap<>();
@@ -51,6 +60,25 @@ final class Libraries {
 
     Stream<ClassModel> modelsIn(String packageName) {
         return models(name -> AllowList.packageOf(name).equals(packageName));
+    }
+
+    /** Whether a class, or any that it leads to, can look at an object's members or annotations. */
+    boolean mayReflect(String internalName) {
+        List<String> reached = new ArrayList<>(List.of(internalName));
+        Set<String> seen = new HashSet<>(reached);
+        for (int i = 0; i < reached.size(); i++) {
+            ClassModel model = model(reached.get(i));
+            for (PoolEntry entry : model == null ? List.<PoolEntry>of() : model.constantPool()) {
+                if (entry instanceof MemberRefEntry member
+                        && REFLECTS.matcher(member.owner().asInternalName() + "." + member.name())
+                                .matches()) {
+                    return true;
+                } else if (entry instanceof ClassEntry other && seen.add(other.asInternalName())) {
+                    reached.add(other.asInternalName());
+                }
+            }
+        }
+        return false;
     }
 
     /** Differs between jars if a class or a resource does, apart from the program's own classes and what a build notes of itself. */

@@ -37,7 +37,11 @@ final class StartedWork {
      * @param guard empty if it is sure to be started once. Otherwise it differs if any code does that may decide how often.
      * @param mayRepeat whether that can be more than once
      */
-    record Start(String what, String guard, boolean mayRepeat) {}
+    record Start(String what, String guard, boolean mayRepeat) {
+        Start withAnotherGuard() {
+            return guard.isEmpty() ? this : new Start(what, "not " + guard, mayRepeat);
+        }
+    }
 
     /** Comes before the saved name of a durable class, whose own constructor is judged by itself. */
     static final String NEW = "a new ";
@@ -183,10 +187,23 @@ final class StartedWork {
                         load(callee.owner(), type.getClassLoader()).flatMap(owner -> describe(owner, callee.name())));
     }
 
+    /** Whether a call through this type counts as a step or a message. */
+    boolean takesMessages(String owner) {
+        return load(owner, type.getClassLoader())
+                .anyMatch(loaded -> loaded.isInterface() && (hasSteps(loaded) || takesCalls(loaded)));
+    }
+
+    private boolean hasSteps(Class<?> owner) {
+        return steps.stream().anyMatch(each -> owner.isAssignableFrom(each.type()));
+    }
+
+    private static boolean takesCalls(Class<?> owner) {
+        return owner == Directory.class || (Remote.class.isAssignableFrom(owner) && owner != Promise.class);
+    }
+
     private Stream<String> describe(Class<?> owner, String name) {
-        boolean isStep = steps.stream().anyMatch(each -> owner.isAssignableFrom(each.type()));
-        boolean isCall = owner == Directory.class || (Remote.class.isAssignableFrom(owner) && owner != Promise.class);
-        return isStep || isCall
+        boolean isStep = hasSteps(owner);
+        return isStep || takesCalls(owner)
                 ? Arrays.stream(owner.getMethods())
                         .filter(method -> method.getName().equals(name))
                         .map(method -> (isStep ? "the step " : "the call ") + SavedNames.of(method, name))

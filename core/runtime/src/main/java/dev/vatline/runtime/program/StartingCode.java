@@ -6,7 +6,6 @@ import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.runtime.program.CodeReach.Method;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
-import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.IncrementInstruction;
@@ -15,18 +14,21 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.LookupSwitchInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.classfile.instruction.TableSwitchInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.Executable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,37 +44,59 @@ final class StartingCode {
     private static final Pattern FINDS_RESOURCES =
             Pattern.compile("java/.*\\.(get(System)?Resource.*|resources|getBundle)|java/util/ServiceLoader\\..*");
 
-    /** These need no class to be named, so they may list the constants of any enum. */
-    private static final Set<String> LISTS_CONSTANTS =
-            Set.of("java/util/EnumSet.complementOf", "java/util/EnumSet.range", "java/lang/Class.getEnumConstants");
+    /**
+     * What may decide how often some code starts work.
+     *
+     * @param code differs between versions if the code does
+     * @param shapes the supertypes, components and constants of the classes whose objects it can get. A version may add to them,
+     *     since that only lets callers pass new values.
+     */
+    record Fingerprint(String code, List<String> shapes) {
+        static final Fingerprint NONE = new Fingerprint("", List.of());
 
-    private static final List<Method> OF_EVERY_OBJECT = List.of(
-            new Method("", "equals", "(Ljava/lang/Object;)Z"),
-            new Method("", "hashCode", "()I"),
-            new Method("", "toString", "()Ljava/lang/String;"));
+        boolean keepsTheShapesOf(Fingerprint earlier) {
+            Set<String> had = Set.copyOf(earlier.shapes);
+            return shapes.stream().filter(had::contains).toList().equals(earlier.shapes);
+        }
+
+        String text() {
+            return digest(code + shapes);
+        }
+    }
 
     private final CodeReach code;
     private final Libraries libraries;
     private final Class<?> type;
+    private final Predicate<String> takesMessages;
 
-    StartingCode(CodeReach code, Libraries libraries, Class<?> type) {
+    /** @param takesMessages whether a call through this interface only sends a message or saves a step */
+    StartingCode(CodeReach code, Libraries libraries, Class<?> type, Predicate<String> takesMessages) {
         this.code = code;
         this.libraries = libraries;
         this.type = type;
+        this.takesMessages = takesMessages;
     }
 
-    /** Differs between versions if that code does. If it calls a library or asks for a resource, all of those count too. */
-    String fingerprint(List<Method> roots) {
-        Set<String> read = reach(roots, code::instructions).stream()
+    /** If the code calls a library or asks for a resource, all of those count too. */
+    Fingerprint fingerprint(List<Executable> roots) {
+        ObjectsAtHand all = objectsOf(roots);
+        Set<String> named = reach(roots, all, code::instructions).stream()
                 .flatMap(method -> code.instructions(method).stream())
                 .flatMap(each -> each instanceof FieldInstruction access && access.opcode() == Opcode.GETFIELD
                         ? Stream.of(access.name().stringValue())
                         : Stream.empty())
                 .collect(Collectors.toSet());
+        Predicate<String> read = field -> all.isReflectedOn() || named.contains(field);
         StringBuilder words = new StringBuilder();
         boolean leavesTheCode = false;
-        for (Method method : reach(roots, each -> instructionsAt(keptPlaces(each, read), each))) {
+        ObjectsAtHand objects = objectsOf(roots);
+        List<Method> reached = reach(roots, objects, each -> instructionsAt(keptPlaces(each, read), each));
+        for (Method method : reached) {
             Flow flow = code.flowOf(method);
+            boolean isNamed = flow.size() > 0
+                    && !method.name().startsWith("lambda$")
+                    && !reached.subList(0, roots.size()).contains(method);
+            words.append(isNamed ? method + "\n" : "");
             flow.caughtTypes().forEach(caught -> words.append(caught).append('\n'));
             for (int place : keptPlaces(method, read)) {
                 words.append(describe(flow.at(place)));
@@ -83,50 +107,37 @@ final class StartingCode {
             }
         }
         words.append(leavesTheCode ? libraries.fingerprint(code::has) : "");
-        return Jar.digest(words.toString().getBytes(StandardCharsets.UTF_8)).substring(0, FINGERPRINT_CHARS);
+        return new Fingerprint(digest(words.toString()), objects.shapes());
+    }
+
+    private static String digest(String words) {
+        return Jar.digest(words.getBytes(StandardCharsets.UTF_8)).substring(0, FINGERPRINT_CHARS);
+    }
+
+    private ObjectsAtHand objectsOf(List<Executable> roots) {
+        return new ObjectsAtHand(code, libraries, type, takesMessages, roots);
     }
 
     /** A static block can fill a constant after its assignment, so reading one reaches all of its class's. */
-    private List<Method> reach(List<Method> roots, Function<Method, List<Instruction>> instructions) {
-        List<Method> reached = new ArrayList<>(roots);
-        Set<Method> seen = new HashSet<>(roots);
+    private List<Method> reach(
+            List<Executable> roots, ObjectsAtHand objects, Function<Method, List<Instruction>> instructions) {
+        List<Method> reached = new ArrayList<>(roots.stream().map(Method::of).toList());
+        Set<Method> seen = new HashSet<>(reached);
         for (int i = 0; i < reached.size(); i++) {
             List<Instruction> part = instructions.apply(reached.get(i));
-            Stream.concat(
-                            code.calledBy(part, reached.get(i), type).stream(),
-                            part.stream().flatMap(this::runByTheJdk))
+            objects.meet(part, code.flowOf(reached.get(i)).caughtTypes());
+            code.calledBy(part, reached.get(i), type).stream()
                     .map(callee -> callee.isConstant() ? Method.staticBlocks(callee.owner()) : callee)
                     .filter(seen::add)
                     .forEach(reached::add);
+            if (i == reached.size() - 1) {
+                objects.codeThatNoCallNames().stream().filter(seen::add).forEach(reached::add);
+            }
         }
         return reached;
     }
 
-    /** The JDK can list the constants of an enum that it is given, as for an {@code EnumSet}, and compare or print any object. */
-    private Stream<Method> runByTheJdk(Instruction instruction) {
-        if (instruction instanceof ConstantInstruction.LoadConstantInstruction constant
-                && constant.constantEntry() instanceof ClassEntry literal) {
-            return Stream.of(literal.asInternalName()).filter(code::isEnum).map(Method::staticBlocks);
-        }
-        return OwnCode.called(instruction).flatMap(callee -> {
-            if (LISTS_CONSTANTS.contains(callee.owner() + "." + callee.name())) {
-                return code.enums().map(Method::staticBlocks);
-            }
-            return callee.name().equals(INIT_NAME) && !code.isDurable(callee.owner())
-                    ? runOnAnObjectOf(callee.owner())
-                    : Stream.empty();
-        });
-    }
-
-    private Stream<Method> runOnAnObjectOf(String made) {
-        return Stream.concat(
-                code.callableFromOutside(made).stream(),
-                OF_EVERY_OBJECT.stream()
-                        .flatMap(method ->
-                                code.resolve(code.ancestry(made), method.name(), method.descriptor()).stream()));
-    }
-
-    private List<Integer> keptPlaces(Method method, Set<String> read) {
+    private List<Integer> keptPlaces(Method method, Predicate<String> read) {
         boolean makesAnObject = method.name().equals(INIT_NAME) && code.isDurable(method.owner());
         List<Integer> kept = new ArrayList<>();
         int place = 0;
@@ -146,10 +157,10 @@ final class StartingCode {
     }
 
     /** It can change nothing else if it runs none of the program's code, and is handed no object that anything else has. */
-    private boolean onlySetsAnUnreadField(List<Instruction> statement, Method method, Set<String> read) {
+    private boolean onlySetsAnUnreadField(List<Instruction> statement, Method method, Predicate<String> read) {
         if (!(statement.getLast() instanceof FieldInstruction set)
                 || set.opcode() != Opcode.PUTFIELD
-                || read.contains(set.name().stringValue())) {
+                || read.test(set.name().stringValue())) {
             return false;
         }
         List<Instruction> value = statement.subList(0, statement.size() - 1);
@@ -178,9 +189,8 @@ final class StartingCode {
                                         .matches());
     }
 
-    /** A program's class may inherit a library's members. */
     private boolean isOfALibrary(String name) {
-        return libraries.has(code.has(name) ? code.parentOutside(name) : name);
+        return libraries.has(code.ownerOutside(name));
     }
 
     /** It leaves out what a compiler may choose, such as an instruction's width or a lambda's number. */
@@ -195,6 +205,8 @@ final class StartingCode {
                                 .map(StartingCode::describe)
                                 .collect(Collectors.joining(","));
             case NewObjectInstruction made -> "new " + made.className().asInternalName();
+            case NewReferenceArrayInstruction made ->
+                "new []" + made.componentType().asInternalName();
             case TypeCheckInstruction check -> check.opcode() + check.type().asInternalName();
             case LoadInstruction load -> "load " + load.slot();
             case StoreInstruction store -> "store " + store.slot();

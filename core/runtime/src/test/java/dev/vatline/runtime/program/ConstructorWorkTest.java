@@ -8,12 +8,12 @@ import dev.vatline.wire.Act;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A constructor does not run for old objects, so an upgrade says when one starts something new. */
 class ConstructorWorkTest {
@@ -247,7 +247,6 @@ class ConstructorWorkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no instruction names compareTo", withExceptions = AssertionError.class)
     void aChangedOrderOfArgumentsNeedsAVouch() {
         String members = """
                 record K(int n) implements Comparable<K> { public int compareTo(K o) { return #; } }
@@ -258,7 +257,6 @@ class ConstructorWorkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the fingerprint has only instructions", withExceptions = AssertionError.class)
     void aChangedSupertypeNeedsAVouch() {
         String members = """
                 interface Due {} interface Other {} record K() implements # {}
@@ -268,8 +266,79 @@ class ConstructorWorkTest {
                 .anyMatch(problem -> problem.contains("--vouch constructor:"));
     }
 
+    /** Each row has a constructor and the classes that it uses, in which {@code #} stands for what changes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            record K(int n) { public boolean equals(Object o) { return #; } } record Box(Map<String, K[]> all) {} A(Box box) { if (Arrays.equals(box.all().get("a"), box.all().get("b"))) net(); } | true | false
+            record K(int n) { # } A(List<K> some) { for (K each : new HashSet<>(some)) net(); } | | public boolean equals(Object o) { return false; }
+            record K() { public String toString() { return "#"; } } A(Object it) { for (String each : ("" + it).split(" ")) net(); } | a | a b
+            record K() implements Iterable<Long> { public Iterator<Long> iterator() { return List.of(#).iterator(); } } static class C extends Durable<S> implements S { public void net() {} C(Iterable<Long> all) { for (Long each : all) later().net(); } } | 1L | 1L, 2L
+            record K(int n) implements Comparable<K> { public int compareTo(K o) { return #; } } Table<Long, K> rows = table(); A(int n) { if (Collections.max(List.of(rows.get(1L), rows.get(2L))).n() > n) net(); } | 0 | n - o.n
+            enum E { X(#); final int times; E(int times) { this.times = times; } } A(E e) { for (int i = 0; i < e.times; i++) net(); } | 1 | 2
+            enum E { # } A(E one, E other) { if (one.compareTo(other) < 0) net(); }      | X, Y | Y, X
+            enum E { # } A(E e) { for (int i = 0; i < e.ordinal(); i++) net(); }         | X, Z | X, Y, Z
+            enum E { X # } static class C extends Durable<S> implements S { public void net() {} C(Class<E> type) { for (E each : EnumSet.allOf(type)) later().net(); } } |     | , Y
+            record K(int n #) {} A(K one, K other) { if (List.of(one).contains(other)) net(); } | , int m |
+            interface Due {} interface Other {} record K() implements # {} A(Object it) { if (it instanceof Due) net(); } | Other | Due
+            interface Due {} interface Kind # {} record K() implements Kind {} static class C extends Durable<S> implements S { public void net() {} C(Kind it) { switch ((Object) it) { case Due _ -> later().net(); default -> {} } } } | | extends Due
+            interface Due {} record K() # {} A(List<K> all) { all.stream().filter(Due.class::isInstance).forEach(_ -> net()); } | | implements Due
+            static class Late extends # {} A(int n) { try { if (n > 0) throw new Late(); } catch (IllegalStateException e) { if (n > 1) net(); } catch (RuntimeException e) {} } | RuntimeException | IllegalStateException
+            interface Plan { int times(); } record K() implements Plan { public int times() { return #; } } static class C extends Durable<S> implements S { public void net() {} C(List<Plan> all) { all.stream().map(Plan::times).filter(n -> n > 1).forEach(_ -> later().net()); } } | 1 | 2
+            interface Plan { int times(); } static class B extends Durable<S> implements Plan, S { public void net() {} public int times() { return #; } } static class C extends Durable<S> implements S { public void net() {} C(Plan plan) { if (plan.times() > 1) later().net(); } } | 1 | 2
+            """)
+    void aChangeToAnObjectThatALoopCanGetNeedsAVouch(String members, String before, String after) {
+        assertThat(problemsOfAChange(members, before, after))
+                .anyMatch(problem -> problem.contains("--vouch constructor:"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            record K(# int n) {} A(List<K> all) { for (K each : new HashSet<>(all)) net(); } | | long fee,
+            record K(int n, # int m) implements Comparable<K> { public int compareTo(K o) { return n - o.n; } } A(List<K> all) { for (K each : new TreeSet<>(all)) net(); } | | long fee,
+            enum E { X # } Table<E, Long> sums = table(); A(List<E> all) { for (E each : all) { sums.put(each, 0L); net(); } } | | , Y
+            record K(int n) { int twice() { return #; } } A(K k) { if (k.n() > 0) net(); } | 2 * n | n + n
+            record K() { public String toString() { return "#"; } } A(List<String> all) { for (String each : all) net(); } | a | b
+            record K() { public String toString() { return "#"; } } A(K k) { net(); }      | a | b
+            interface Other {} record K(int n) # {} A(K k) { if (k.n() > 0) net(); }       | | implements Other
+            sealed interface Kind {} record K() implements Kind {} # A(Kind it) { if (it instanceof K) net(); } | | record L() implements Kind {}
+            static class B extends Durable<S> implements I, S { public void net() { # } public void run(String what) { # } } A(I other, int n) { if (n > 0) other.run("a"); if (n > 1) new B(); } | | Math.abs(1);
+            """)
+    void aChangeThatCannotSteerALoopNeedsNoVouch(String members, String before, String after) {
+        assertThat(problemsOfAChange(members, before, after)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            org.apache.commons.lang3.reflect.MethodUtils.invokeMethod(k, "isDue").equals(true) | 1
+            org.apache.commons.lang3.StringUtils.isBlank(k.name())                             | 0
+            """)
+    void anyChangeToAnArgumentNeedsAVouchIfALibraryCanReflectOnIt(String test, int problems) {
+        String source = source("", """
+                public record K(String name) { public boolean isDue() { return #; } }
+                A(K k) throws Exception { if (%s) net(); }""".formatted(test));
+        Versions netting = new Versions(withResource(source.replace("#", "false"), ""));
+
+        assertThat(netting.upgrade(withResource("\n" + source.replace("#", "false"), ""), false))
+                .isEmpty();
+        assertThat(netting.upgrade(withResource(source.replace("#", "true"), ""), false))
+                .hasSize(problems);
+    }
+
+    @Test
+    void aVouchHoldsOnlyForTheShapesThatItWasGivenFor() {
+        String source = source("", "enum E { # } A(E e) { if (e.ordinal() > 0) net(); }");
+        Versions netting = new Versions(source.replace("#", "X, Y, Z"));
+        byte[] turned = Jars.compile(source.replace("#", "Z, Y, X"));
+        String vouch = vouchIn(netting.upgrade(turned, false));
+
+        assertThat(netting.upgrade(turned, false, vouch)).isEmpty();
+        assertThat(netting.upgrade(Jars.compile(source.replace("#", "Y, X, Z")), false, vouch))
+                .hasSize(1);
+    }
+
     private static List<String> problemsOfAChange(String members, String before, String after) {
-        return new Versions(source("", members.replace("#", before))).upgrade(source("", members.replace("#", after)));
+        return new Versions(source("", members.replace("#", Objects.toString(before, ""))))
+                .upgrade(source("", members.replace("#", Objects.toString(after, ""))));
     }
 
     @ParameterizedTest
