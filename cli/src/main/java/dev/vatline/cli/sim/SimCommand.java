@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** {@code vatline sim}. */
 @Command(
         name = "sim",
-        subcommands = RegionCutCommand.class,
+        subcommands = {RegionCutCommand.class, TakeBackCommand.class},
         description = "Runs random programs on simulated clusters under faults, and checks every promise.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SimCommand implements Callable<Integer> {

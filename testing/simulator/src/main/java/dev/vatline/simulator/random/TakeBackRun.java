@@ -1,0 +1,245 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.base.Versions;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Settings;
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.FaultSchedule;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.simulator.network.Host;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A short run in which the kernels of the west run ahead, and lose batches that their neighbours have stored work on. Other
+ * faults follow during the recovery. Logs are tiny, so checkpoints and snapshots meet the undecided batches, and some runs raise
+ * the cluster's version meanwhile.
+ *
+ * <p>At the end each region leads every kernel in turn, so that all replicas' rows are {@linkplain DigestedRows checked}. Each
+ * courier must have had exactly the stamps that the others kept sending, and must have kept those that a client was shown.
+ */
+public final class TakeBackRun {
+    /** What a run is meant to meet. */
+    public enum Event {
+        VOID,
+        SNAPSHOT,
+        RAISE
+    }
+
+    /** @param failure what went wrong and how it came about */
+    public record Outcome(long seed, Set<Event> events, Optional<String> failure) {}
+
+    private static final String AHEAD = "west";
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int LAST_STOP_MILLIS = 250;
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Only a lost disk is left to {@link #prepareSnapshot}, since two at once would be more than the log survives. */
+    private static final Set<Fault> SECOND_FAULTS = EnumSet.of(
+            Fault.PARTITION, Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE, Fault.SLOW_DISK, Fault.FAILED_SYNC);
+
+    private final SplittableRandom dice;
+    private final Set<Event> events = EnumSet.noneOf(Event.class);
+    private final boolean beginsOld;
+    private final World world;
+    private final Client client;
+    private final List<Courier> couriers = new ArrayList<>();
+    private final List<CompletableFuture<Long>> answers = new ArrayList<>();
+    private final List<Cut> cuts = new ArrayList<>();
+
+    private TakeBackRun(long seed) {
+        dice = new SplittableRandom(seed * 83);
+        beginsOld = dice.nextInt(4) == 0;
+        Plan plan = World.plan()
+                .seed(seed)
+                .programs(Stamper.class.getClassLoader())
+                .nodesPerRegion(dice.nextInt(4) == 0 ? 3 : 2)
+                .spreadReplicas()
+                .logTuning(LogTuning.TINY)
+                .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))
+                .tuning(new Tuning(Settings.DEFAULT, 300, 60_000, 32, true, 100)
+                        .withBalancing(false)
+                        .withRunningAhead(true))
+                .clusterVersion(beginsOld ? Versions.V6 - 1 : Versions.V6)
+                .wrapKernels(
+                        (id, rows, programs, settings) -> Kernel.open(id, new DigestedRows(id, rows), programs, settings));
+        world = plan.start();
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+    }
+
+    public static Outcome of(long seed) {
+        try {
+            TakeBackRun run = new TakeBackRun(seed);
+            ScopedValue.where(Stamper.STAMPS, run.dice.split()).run(run::play);
+            return new Outcome(seed, run.events, Optional.empty());
+        } catch (RuntimeException | AssertionError error) {
+            StringWriter trace = new StringWriter();
+            error.printStackTrace(new PrintWriter(trace));
+            return new Outcome(seed, Set.of(), Optional.of(trace.toString()));
+        }
+    }
+
+    private void play() {
+        createCouriers();
+        world.network().tap((_, _, packet) -> watch(packet));
+        FaultSchedule faults = world.injectFaults(SECOND_FAULTS, Duration.ofSeconds(dice.nextBoolean() ? 2 : 60));
+        faults.aimAtConsensus(dice.nextBoolean() ? 0 : 0.05);
+        if (beginsOld) {
+            raiseSoon();
+        }
+        load(dice.nextInt(350, 600));
+        if (dice.nextInt(4) == 0) {
+            prepareSnapshot();
+        }
+        strike();
+        load(dice.nextInt(50, 400));
+        world.run(Duration.ofMillis(dice.nextInt(LAST_STOP_MILLIS, 1500)));
+        cuts.forEach(Cut::mend);
+        world.heal();
+        await("every answer", answers);
+        checkEveryReplica();
+        checkBooks();
+    }
+
+    /** One on each kernel of the west, and a last one in the east. */
+    private void createCouriers() {
+        int regionNodes = world.nodesIn(AHEAD).size();
+        for (int self = 0; self <= regionNodes; self++) {
+            int kernel = self < regionNodes ? regionNodes + self : 1;
+            couriers.add(client.create(
+                    "courier-" + self,
+                    Courier.class,
+                    Blueprint.of(Stamper.class, self).onKernel(kernel)));
+        }
+        couriers.replaceAll(client::await);
+        couriers.forEach(courier -> courier.meet(couriers));
+        client.await(couriers.getFirst().books());
+    }
+
+    private void watch(byte[] packet) {
+        if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.Replication sent) {
+            if (Packets.decode(sent.packet()) instanceof Message.SnapshotPart) {
+                events.add(Event.SNAPSHOT);
+            }
+        }
+    }
+
+    private void raiseSoon() {
+        AdminClient operator = world.operator("east");
+        world.after(Duration.ofMillis(dice.nextInt(400)), () -> {
+            var _ = operator.ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V6)));
+        });
+    }
+
+    private void load(int millis) {
+        for (int passed = 0, gap; passed < millis; passed += gap) {
+            int first = dice.nextInt(couriers.size() - 1);
+            List<Integer> route = new ArrayList<>();
+            for (int hops = dice.nextInt(1, 4), at = first; hops > 0; hops--) {
+                int from = at;
+                int stops = couriers.size() - (dice.nextInt(6) == 0 ? 0 : 1);
+                at = (from + dice.nextInt(1, stops)) % stops;
+                route.add(at == from ? (at + 1) % stops : at);
+                at = route.getLast();
+            }
+            answers.add(client.future(couriers.get(first).carry(first, 0, route)));
+            gap = dice.nextInt(1, 90);
+            world.run(Duration.ofMillis(gap));
+        }
+    }
+
+    /** A follower loses its disk, and so is sent a snapshot while its kernel has undecided batches. */
+    private void prepareSnapshot() {
+        SimulatedNode follower = world.nodesIn("south").getLast();
+        follower.destroy();
+        world.after(Duration.ofMillis(dice.nextInt(300)), follower::restart);
+    }
+
+    /** A leader's next batches reach only its neighbours, or the whole region stops with some of its batches on their way. */
+    private void strike() {
+        List<SimulatedNode> region = world.nodesIn(AHEAD);
+        SimulatedNode victim = region.get(dice.nextInt(region.size()));
+        List<Host> elsewhere = world.hosts().stream()
+                .filter(host -> !host.region().equals(AHEAD))
+                .toList();
+        cuts.add(world.network().block(List.of(victim.host()), elsewhere));
+        List<SimulatedNode> stopped = switch (dice.nextInt(4)) {
+            case 0 -> List.of();
+            case 1 -> List.of(victim);
+            default -> region;
+        };
+        for (SimulatedNode node : stopped) {
+            world.after(Duration.ofMillis(dice.nextInt(20, LAST_STOP_MILLIS)), dice.nextBoolean() ? node::crash : node::losePower);
+        }
+    }
+
+    /** A node that has handed over leads no more, so the last region is left with every kernel. */
+    private void checkEveryReplica() {
+        poll("every replica to catch up", () -> world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp));
+        for (String region : List.of(AHEAD, "east")) {
+            List<SimulatedNode> nodes = world.nodesIn(region);
+            nodes.forEach(SimulatedNode::handOver);
+            poll("the kernels to leave " + region, () -> nodes.stream().allMatch(node -> node.drivers().isEmpty()));
+        }
+    }
+
+    private void poll(String what, BooleanSupplier condition) {
+        for (long polls = PATIENCE.dividedBy(POLL); !condition.getAsBoolean(); polls--) {
+            if (polls == 0) {
+                throw world.failure("waited in vain for " + what);
+            }
+            world.run(POLL);
+        }
+    }
+
+    private void checkBooks() {
+        List<Courier.Books> books = await(
+                "the books",
+                couriers.stream().map(courier -> client.future(courier.books())).toList());
+        for (int from = 0; from < books.size(); from++) {
+            for (int to = 0; to < books.size(); to++) {
+                if (!books.get(from).sent().get(to).equals(books.get(to).received().get(from))) {
+                    throw world.failure("courier %d has had other stamps than courier %d sent".formatted(to, from));
+                }
+            }
+        }
+        List<Long> kept = books.stream().flatMap(each -> each.shown().stream()).sorted().toList();
+        if (!kept.equals(answers.stream().map(CompletableFuture::join).sorted().toList())) {
+            throw world.failure("the client was shown other stamps than the couriers kept");
+        }
+        if (beginsOld && world.nodes().getFirst().metadata().clusterVersion() == Versions.V6) {
+            events.add(Event.RAISE);
+        }
+    }
+
+    private <T> List<T> await(String what, List<CompletableFuture<T>> futures) {
+        CompletableFuture<Void> all = CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+        if (!world.runUntil(all::isDone, PATIENCE)) {
+            throw world.failure("waited in vain for " + what);
+        }
+        return futures.stream().map(CompletableFuture::join).toList();
+    }
+}
