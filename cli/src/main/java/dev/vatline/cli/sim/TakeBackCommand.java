@@ -13,7 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code vatline sim ahead}. */
-@Command(name = "ahead", description = "Makes short random runs in which kernels that ran ahead must take batches back.")
+@Command(
+        name = "ahead",
+        description = "Makes short random runs in which kernels that ran ahead must take batches back.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TakeBackCommand implements Callable<Integer> {
     private static final int ROUND = 1000;
@@ -46,7 +48,8 @@ final class TakeBackCommand implements Callable<Integer> {
                 if (outcome.failure().isPresent()) {
                     out.printf(
                             "Seed %d fails. To run it again: vatline sim ahead --runs 1 --seed %1$d%n%s",
-                            outcome.seed(), violations++ == 0 ? outcome.failure().get() : "");
+                            outcome.seed(),
+                            violations++ == 0 ? outcome.failure().get() : "");
                 }
             }
             out.printf("%,d runs, %,d violations", done, violations);

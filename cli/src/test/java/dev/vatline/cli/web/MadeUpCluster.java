@@ -162,6 +162,7 @@ final class MadeUpCluster {
                 1,
                 1,
                 census,
+                Optional.empty(),
                 Optional.empty());
     }
 

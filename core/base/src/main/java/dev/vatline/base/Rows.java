@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * 255 are reserved. Neither side changes an array after handing it over.
  */
 public interface Rows {
+    /** A batch that replaces or deletes more than this makes a kernel that runs ahead wait, until cluster version 6. */
+    int UNDOABLE_BYTES = 512 << 10;
+
     /** One key and its value. */
     record Row(byte[] key, byte[] value) {}
 

@@ -5,6 +5,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.node.admin.ClockReport;
+import dev.vatline.node.admin.EarlyPacketCounts;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.load.DiskReport;
@@ -17,6 +18,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -46,6 +48,7 @@ final class NodeMetrics {
         writeDisk(report.disk(), out);
         writeClock(report.clock(), out);
         writeReplicas(report.replicas(), out);
+        writeEarlyPackets(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeUnanswered(report.activity().kernels(), out);
         writeBacklogs(report.backlogs(), mayName, out);
@@ -139,6 +142,18 @@ final class NodeMetrics {
                 out.gauge("vatline_replica_lagging_followers", "Followers that are behind or silent."));
         each(replicas, ReplicaReport::logBytes, out.gauge("vatline_replica_log_bytes", "The size of its log files."));
         each(replicas, ReplicaReport::syncs, out.counter("vatline_replica_syncs_total", "Syncs of its log."));
+    }
+
+    private static void writeEarlyPackets(List<ReplicaReport> replicas, Exposition out) {
+        out.counter("vatline_run_ahead_packets_total", "Packets between neighbours that went early, or why not.");
+        for (ReplicaReport replica : replicas) {
+            replica.earlyPackets().ifPresent(counts -> {
+                for (EarlyPacketCounts.Outcome outcome : EarlyPacketCounts.Outcome.values()) {
+                    String name = outcome.name().toLowerCase(Locale.ROOT);
+                    out.add(counts.of(outcome), "kernel", kernel(replica.group()), "outcome", name);
+                }
+            });
+        }
     }
 
     private static void writeTables(List<ReplicaReport> replicas, Exposition out) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param commits since it was opened, as are {@code syncs}
  * @param census null unless it is a kernel that is serving
  * @param contents empty while it reads its disk, and from release 0.5.0
+ * @param earlyPackets empty until its kernel has had a packet for a neighbour or from one
  */
 public record ReplicaReport(
         int group,
@@ -36,7 +37,8 @@ public record ReplicaReport(
         long commits,
         long syncs,
         @Nullable Census census,
-        Optional<Contents> contents) {
+        Optional<Contents> contents,
+        Optional<EarlyPacketCounts> earlyPackets) {
     /**
      * What an override would go on from.
      *

@@ -1,5 +1,7 @@
 package dev.vatline.node.ahead;
 
+import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
+
 /**
  * A leader's saved warning that it may have sent a batch early that is not in its log. A successor that finds it must wait
  * for the keepers. So a leader lowers it, and stops running ahead, while one more fault could take the map down.
@@ -24,17 +26,17 @@ final class AheadFlag {
         this.fates = fates;
     }
 
-    /** Returns whether the batch that is being sealed may send early. If the flag is down, that batch only raises it. */
-    boolean raise() {
+    /** Says whether the batch that is being sealed may send early. If the flag is down, that batch only raises it. */
+    Outcome raise() {
         if (!mayFly()) {
-            return false;
+            return Outcome.MAP_AT_RISK;
         }
         if (state == State.DOWN) {
             state = State.RISING;
             rows.raiseFlag(term);
             finality.whenFinal(() -> state = State.UP);
         }
-        return state == State.UP;
+        return state == State.UP ? Outcome.SENT : Outcome.STARTING;
     }
 
     /** Returns whether it has lowered the flag, which the next batch saves. */

@@ -30,9 +30,13 @@ final class Neighbours {
         }
         return kernel >= 0
                 && kernel < map.kernels().size()
-                && peers.allowsEarlyPackets()
+                && peers.runsAhead()
                 && fates.isInThisRegion(map, peers.routes().leaderOf(kernel))
                 && regionsOf(map, kernel).equals(regionsOf(map, fates.kernel));
+    }
+
+    boolean isLossFrequent() {
+        return peers.isLossFrequent();
     }
 
     private Set<String> regionsOf(ClusterMap map, int kernel) {

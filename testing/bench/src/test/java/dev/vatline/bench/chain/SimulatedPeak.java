@@ -12,15 +12,15 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** The peak's mix on three simulated nodes, with as many calls and promises for each vat as at the whole peak. */
+/** The peak's mix on simulated nodes, with as many calls and promises for each vat as at the whole peak. */
 final class SimulatedPeak {
-    private static final int NODES = 3;
     private static final int PEAK_VATS_PER_NODE = 50;
     private static final int ACCOUNTS_PER_DESK = 16;
     private static final Duration LIMIT = Duration.ofHours(1);
@@ -40,7 +40,12 @@ final class SimulatedPeak {
     private final List<Desk> desks;
 
     SimulatedPeak(dev.vatline.simulator.Plan cluster, int vatsPerNode) {
-        world = cluster.nodesPerRegion(1)
+        this(cluster, 3, 1, vatsPerNode);
+    }
+
+    /** @param regions how many of the three have vats */
+    SimulatedPeak(dev.vatline.simulator.Plan cluster, int regions, int nodesPerRegion, int vatsPerNode) {
+        world = cluster.nodesPerRegion(nodesPerRegion)
                 .wrapKernels((id, rows, programs, settings) -> {
                     stores.add(new CountedRows(rows));
                     kernels.add(Kernel.open(id, stores.getLast(), programs, settings));
@@ -49,15 +54,18 @@ final class SimulatedPeak {
                 .start();
         client = world.client("east");
         BENCH.deploy(client);
-        Plan plan = new Plan("test", 5, List.of(1, 1, 1), vatsPerNode, 0);
-        List<Integer> numbers = IntStream.range(0, NODES * vatsPerNode).boxed().toList();
+        Plan plan = new Plan("test", 5, Collections.nCopies(regions, nodesPerRegion), vatsPerNode, 0);
+        List<Integer> numbers = IntStream.range(0, regions * nodesPerRegion * vatsPerNode)
+                .boxed()
+                .toList();
         List<Station> stations = Results.each(
                 client,
                 numbers,
                 number -> Promise.of(client.create(
                         plan.nameOf(number),
                         Station.class,
-                        BENCH.blueprint(StationVat.class, plan, number).onKernel(plan.regionOf(number)))));
+                        BENCH.blueprint(StationVat.class, plan, number)
+                                .onKernel(plan.regionOf(number) * nodesPerRegion + plan.kernelOf(number)))));
         desks = Results.each(
                 client,
                 numbers,

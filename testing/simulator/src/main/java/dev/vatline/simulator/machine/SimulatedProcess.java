@@ -158,6 +158,7 @@ public final class SimulatedProcess {
         private final Processor.Worker thread = processor.newWorker();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private long computations;
+        private long restOfWorkNanos;
         private boolean isWakeDue;
 
         @Override
@@ -217,10 +218,12 @@ public final class SimulatedProcess {
             offload(100_000L << (computations++ % 10), work, then);
         }
 
-        /** The work happens halfway through its time, so that a crash can come before it or after it. */
+        /** The work happens halfway through its time, so that a crash can come before it or after it. Its clock reads the end. */
         private void offload(long nanos, Runnable work, Consumer<@Nullable RuntimeException> then) {
             Runnable task = () -> {
+                restOfWorkNanos = nanos - nanos / 2;
                 RuntimeException failure = attempt(work);
+                restOfWorkNanos = 0;
                 after(nanos - nanos / 2, () -> runAsOwner(() -> then.accept(failure)));
             };
             after(nanos / 2, task);
@@ -228,7 +231,7 @@ public final class SimulatedProcess {
 
         @Override
         public long steadyNanos() {
-            return processor.nowNanos();
+            return processor.nowNanos() + restOfWorkNanos;
         }
 
         @Override

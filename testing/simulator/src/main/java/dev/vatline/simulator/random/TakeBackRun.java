@@ -18,8 +18,8 @@ import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -43,7 +43,6 @@ import java.util.function.BooleanSupplier;
 public final class TakeBackRun {
     /** What a run is meant to meet. */
     public enum Event {
-        VOID,
         SNAPSHOT,
         RAISE
     }
@@ -57,8 +56,8 @@ public final class TakeBackRun {
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Only a lost disk is left to {@link #prepareSnapshot}, since two at once would be more than the log survives. */
-    private static final Set<Fault> SECOND_FAULTS = EnumSet.of(
-            Fault.PARTITION, Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE, Fault.SLOW_DISK, Fault.FAILED_SYNC);
+    private static final Set<Fault> SECOND_FAULTS =
+            EnumSet.of(Fault.PARTITION, Fault.CRASH, Fault.POWER_LOSS, Fault.PAUSE, Fault.SLOW_DISK, Fault.FAILED_SYNC);
 
     private final SplittableRandom dice;
     private final Set<Event> events = EnumSet.noneOf(Event.class);
@@ -83,8 +82,8 @@ public final class TakeBackRun {
                         .withBalancing(false)
                         .withRunningAhead(true))
                 .clusterVersion(beginsOld ? Versions.V6 - 1 : Versions.V6)
-                .wrapKernels(
-                        (id, rows, programs, settings) -> Kernel.open(id, new DigestedRows(id, rows), programs, settings));
+                .wrapKernels((id, rows, programs, settings) ->
+                        Kernel.open(id, new DigestedRows(id, rows), programs, settings));
         world = plan.start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
@@ -192,7 +191,9 @@ public final class TakeBackRun {
             default -> region;
         };
         for (SimulatedNode node : stopped) {
-            world.after(Duration.ofMillis(dice.nextInt(20, LAST_STOP_MILLIS)), dice.nextBoolean() ? node::crash : node::losePower);
+            world.after(
+                    Duration.ofMillis(dice.nextInt(20, LAST_STOP_MILLIS)),
+                    dice.nextBoolean() ? node::crash : node::losePower);
         }
     }
 
@@ -202,7 +203,9 @@ public final class TakeBackRun {
         for (String region : List.of(AHEAD, "east")) {
             List<SimulatedNode> nodes = world.nodesIn(region);
             nodes.forEach(SimulatedNode::handOver);
-            poll("the kernels to leave " + region, () -> nodes.stream().allMatch(node -> node.drivers().isEmpty()));
+            poll(
+                    "the kernels to leave " + region,
+                    () -> nodes.stream().allMatch(node -> node.drivers().isEmpty()));
         }
     }
 
@@ -221,12 +224,16 @@ public final class TakeBackRun {
                 couriers.stream().map(courier -> client.future(courier.books())).toList());
         for (int from = 0; from < books.size(); from++) {
             for (int to = 0; to < books.size(); to++) {
-                if (!books.get(from).sent().get(to).equals(books.get(to).received().get(from))) {
+                if (!books.get(from)
+                        .sent()
+                        .get(to)
+                        .equals(books.get(to).received().get(from))) {
                     throw world.failure("courier %d has had other stamps than courier %d sent".formatted(to, from));
                 }
             }
         }
-        List<Long> kept = books.stream().flatMap(each -> each.shown().stream()).sorted().toList();
+        List<Long> kept =
+                books.stream().flatMap(each -> each.shown().stream()).sorted().toList();
         if (!kept.equals(answers.stream().map(CompletableFuture::join).sorted().toList())) {
             throw world.failure("the client was shown other stamps than the couriers kept");
         }

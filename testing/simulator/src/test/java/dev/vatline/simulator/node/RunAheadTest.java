@@ -14,6 +14,8 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.EarlyPacketCounts;
+import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
 import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.OverrideVerdict;
 import dev.vatline.node.admin.ReplicaReport;
@@ -123,6 +125,36 @@ class RunAheadTest {
 
         assertThat(world.runUntil(west.getFirst().visit(west.subList(1, 3))::succeeded, Duration.ofMillis(160)))
                 .isTrue();
+    }
+
+    @Test
+    void aBusyLoopDoesNotPassForASlowDisk() {
+        World busy = World.plan()
+                .spreadReplicas()
+                .tuning(Tuning.DEFAULT.withRunningAhead(true))
+                .turnTimes(turn -> Duration.ofMillis(turn.vatName().equals("station-3") ? 45 : 0))
+                .start();
+        Client caller = busy.client("east");
+        List<Station> stations = List.of(create(caller, 3), create(caller, 4));
+
+        for (int call = 0; call < 200; call++) {
+            var _ = stations.getFirst().visit(stations.subList(1, 2));
+            busy.run(Duration.ofMillis(45));
+        }
+
+        EarlyPacketCounts counts = reportOf(busy, 3).earlyPackets().orElseThrow();
+        assertThat(counts.of(Outcome.SENT)).isGreaterThan(100);
+        assertThat(counts.of(Outcome.SLOW_DISK)).isZero();
+    }
+
+    @Test
+    void aSlowDiskStopsItAndIsCounted() {
+        holdersOf(3).getLast().delaySyncs(Duration.ofMillis(55));
+
+        IntStream.range(0, 40).forEach(_ -> warm());
+
+        assertThat(reportOf(3).earlyPackets().orElseThrow().of(Outcome.SLOW_DISK))
+                .isPositive();
     }
 
     @Test
@@ -528,6 +560,10 @@ class RunAheadTest {
     }
 
     private ReplicaReport reportOf(int kernel) {
+        return reportOf(world, kernel);
+    }
+
+    private static ReplicaReport reportOf(World world, int kernel) {
         return world.leaderOf(kernel).replicas().stream()
                 .filter(replica -> replica.group() == kernel)
                 .findFirst()

@@ -1,0 +1,31 @@
+package dev.vatline.node.admin;
+
+import java.util.List;
+
+/**
+ * What has become of the packets between one replica's kernel and its neighbours, since the replica was opened.
+ *
+ * @param counts one for each {@link Outcome} that its release knows
+ */
+public record EarlyPacketCounts(List<Long> counts) {
+    /** Sent by position. All but the first are reasons for which a packet waited for a commit. */
+    public enum Outcome {
+        SENT,
+        /** The leader had not yet saved that it runs ahead. */
+        STARTING,
+        MAP_AT_RISK,
+        PACKET_LOSS,
+        SLOW_DISK,
+        FOLLOWER_BEHIND,
+        LATE_BATCH,
+        STRAINED,
+        /** The sender's batch was too large to undo. */
+        TOO_LARGE,
+        /** The receiver had such a batch, or was changing to version 6. This is counted at the receiver. */
+        REFUSED
+    }
+
+    public long of(Outcome outcome) {
+        return outcome.ordinal() < counts.size() ? counts.get(outcome.ordinal()) : 0;
+    }
+}
