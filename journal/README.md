@@ -86,6 +86,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Kernel driver](kernel-driver.md) | When to seal a batch |
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Ticks](ticks.md) | Who a batch waits for, and a loop that dozes between commits |
+| [Compressed logs](compressed-logs.md) | LZ4 between regions, and what the other codecs would save |
 | [Stretched batches](stretched-batches.md) | Fewer commits while a loop has no slack, and what a commit still costs |
 | [Relieving the loop](relieving-the-loop.md) | Followers on another thread, gaps between packets, and why a thread for sockets failed |
 | [Cheaper replicas](cheaper-replicas.md) | Followers' applying, and rarer checkpoints |

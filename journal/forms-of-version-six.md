@@ -14,6 +14,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
+| A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |
 | A kept answer with references | `KeptAnswers.keep` |
 | A call's id whose name is of the kind `OBJECT` | `CallId.kindAt`. Clients of 0.5.0 read any kind of name there. |
 | A row that lists what it shares | `SharedRows.prepare` |

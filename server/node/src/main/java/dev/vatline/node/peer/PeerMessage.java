@@ -392,7 +392,7 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0 && packet[0] >= Tags.REPLICATION_COPY && packet[0] <= Tags.INQUIRY;
+        return packet.length > 0 && packet[0] >= Tags.COMPRESSED_REPLICATION && packet[0] <= Tags.INQUIRY;
     }
 
     private static PeerMessage read(Decoder in) {
@@ -408,6 +408,7 @@ public sealed interface PeerMessage {
                 new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
             case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
+            case Tags.COMPRESSED_REPLICATION -> Compression.read(in);
             case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
@@ -425,6 +426,7 @@ public sealed interface PeerMessage {
 
     /** Tags that no message to or from a client has. */
     final class Tags {
+        static final int COMPRESSED_REPLICATION = 62;
         private static final int REPLICATION_COPY = 63;
         private static final int LINK_PACKET = 64;
         private static final int REPLICATION = 65;
