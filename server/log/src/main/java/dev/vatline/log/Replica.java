@@ -44,6 +44,11 @@ public interface Replica {
             send(member, packet);
         }
 
+        /** For a follower's acknowledgments, which may wait a moment for other packets to the same node. */
+        default void acknowledge(int member, byte[] packet) {
+            send(member, packet);
+        }
+
         /** Whether a member's process does not answer, though its machine still takes packets for it. It is only a hint. */
         default boolean isPaused(int member) {
             return false;
@@ -82,6 +87,8 @@ public interface Replica {
             public void send(int member, Message message) {
                 if (message instanceof Message.Election) {
                     transport.sendUrgent(member, Packets.encode(message));
+                } else if (message instanceof Message.Appended) {
+                    transport.acknowledge(member, Packets.encode(message));
                 } else {
                     transport.send(member, Packets.encode(message));
                 }

@@ -5,6 +5,9 @@ import dev.vatline.node.metadata.ClusterMetadata;
 
 /** Carries one replica's packets to the others of its group. */
 public final class LogTransport implements Replica.Transport {
+    /** An acknowledgment from another region is late by a round trip already, and no call between regions waits for it. */
+    private static final long ACKNOWLEDGMENT_PATIENCE_NANOS = 4_000_000;
+
     private final int group;
     private final Channels channels;
     private final ControlPath control;
@@ -23,9 +26,19 @@ public final class LogTransport implements Replica.Transport {
 
     @Override
     public void send(int member, byte[] packet) {
+        send(member, packet, 0);
+    }
+
+    @Override
+    public void acknowledge(int member, byte[] packet) {
+        send(member, packet, channels.isFar(member) ? ACKNOWLEDGMENT_PATIENCE_NANOS : 0);
+    }
+
+    private void send(int member, byte[] packet, long patienceNanos) {
         // No call waits for the keepers.
         long serial = group == ClusterMetadata.KEEPERS ? 0 : copies.nextSerial(member);
-        channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, serial, packet), true);
+        channels.send(
+                member, Lane.REPLICATION, new PeerMessage.Replication(group, serial, packet), true, patienceNanos);
         if (serial != 0) {
             copies.offer(member, packet);
         }

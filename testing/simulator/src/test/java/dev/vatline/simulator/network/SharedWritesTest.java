@@ -1,0 +1,141 @@
+package dev.vatline.simulator.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nine spread kernels run ahead under a load of chains, and share writes. Kernels 0 to 2 are in the east, and 3 to 5 in the west. */
+class SharedWritesTest {
+    private static final int KERNELS = 9;
+    private static final int HOPS = 10;
+
+    interface Hop extends Remote {
+        Hop to(Hop next);
+    }
+
+    static final class HopVat extends Durable<Void> implements Hop {
+        @Override
+        public Hop to(Hop next) {
+            return next;
+        }
+    }
+
+    /** What one node sends another at one moment, on the logs' connection or the kernels'. */
+    private record Write(Host from, Host to, boolean isOfLog, long nanos) {}
+
+    /** A cluster that has just carried the load for a second. */
+    private static final class Loaded {
+        final World world;
+        final Map<Write, List<PeerMessage>> writes = new HashMap<>();
+        final List<CompletableFuture<Long>> nearNanos = new ArrayList<>();
+        final List<CompletableFuture<Long>> farNanos = new ArrayList<>();
+        private final Client client;
+        private final List<Hop> hops;
+        private boolean isCounting;
+
+        Loaded(Tuning tuning, int chainsPerSecond) {
+            world = World.plan()
+                    .spreadReplicas()
+                    .tuning(tuning.withRunningAhead(true))
+                    .start();
+            client = world.clientProcess("client", "east", options -> options.onKernel(0))
+                    .client();
+            hops = IntStream.range(0, KERNELS)
+                    .mapToObj(kernel -> client.await(client.create(
+                            "hop" + kernel,
+                            Hop.class,
+                            Blueprint.of(HopVat.class).onKernel(kernel))))
+                    .toList();
+            world.network().tap(this::count);
+            load(chainsPerSecond);
+            isCounting = true;
+            load(chainsPerSecond);
+            isCounting = false;
+            world.run(Duration.ofSeconds(1));
+        }
+
+        /** Of the messages of one kind, the share that left with no message of another kind. */
+        double shareAlone(Predicate<PeerMessage> kind) {
+            List<List<PeerMessage>> carrying = writes.values().stream()
+                    .filter(write -> write.stream().anyMatch(kind))
+                    .toList();
+            return carrying.stream()
+                            .filter(write -> write.stream().allMatch(kind))
+                            .count()
+                    / (double) carrying.size();
+        }
+
+        private void load(int chainsPerSecond) {
+            for (int chain = 0; chain < chainsPerSecond; chain++) {
+                if (chain % 10 == 0) {
+                    time(nearNanos, step -> 3 + step % 3);
+                } else if (chain % 10 == 5) {
+                    time(farNanos, step -> step % 2 == 0 ? 4 : 8);
+                } else {
+                    var _ = chain(_ -> world.random().nextInt(KERNELS));
+                }
+                world.run(Duration.ofSeconds(1).dividedBy(chainsPerSecond));
+            }
+        }
+
+        private void time(List<CompletableFuture<Long>> times, IntUnaryOperator kernels) {
+            long startNanos = world.nowNanos();
+            CompletableFuture<Long> time = client.future(chain(kernels)).thenApply(_ -> world.nowNanos() - startNanos);
+            if (isCounting) {
+                times.add(time);
+            }
+        }
+
+        private Hop chain(IntUnaryOperator kernels) {
+            return client.together(() -> {
+                Hop hop = hops.get(kernels.applyAsInt(0));
+                for (int step = 1; step <= HOPS; step++) {
+                    hop = hop.to(hops.get(kernels.applyAsInt(step)));
+                }
+                return hop;
+            });
+        }
+
+        private void count(Host from, Host to, byte[] packet) {
+            if (isCounting && PeerMessage.isDatagram(packet)) {
+                PeerMessage message = PeerMessage.decode(packet);
+                Write write = new Write(from, to, message instanceof PeerMessage.Replication, world.nowNanos());
+                writes.computeIfAbsent(write, _ -> new ArrayList<>()).add(message);
+            }
+        }
+    }
+
+    @Test
+    void aBusyFollowersAcknowledgmentsRideOnItsNodesOwnEntries() {
+        Loaded cluster = new Loaded(Tuning.DEFAULT, 200);
+
+        assertThat(cluster.shareAlone(SharedWritesTest::isAcknowledgment)).isLessThan(0.7);
+    }
+
+    private static boolean isAcknowledgment(PeerMessage message) {
+        return message instanceof PeerMessage.Replication replication
+                && Packets.decode(replication.packet()) instanceof Message.Appended;
+    }
+
+    private static double meanMillis(List<CompletableFuture<Long>> nanos) {
+        return nanos.stream().mapToLong(CompletableFuture::resultNow).average().orElseThrow() / 1e6;
+    }
+}
