@@ -58,6 +58,7 @@ final class KernelStateMachine implements Kernel {
     /** How many alarms may ring beyond those of a step, since as many have been set while others were overdue. */
     private long owedAlarms;
 
+    private boolean hasCrowdTask;
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -127,8 +128,7 @@ final class KernelStateMachine implements Kernel {
     private void take(int peer, byte[] packet, boolean isFinal) {
         long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
-        // No vat has serial number zero.
-        agenda.workFor(Names.of(Math.floorMod(peer, Names.MAX_KERNELS), 0, Names.Kind.RECORD));
+        agenda.workFor(flowOf(peer));
         protocol.router.receive(peer, packet, isFinal);
         workNanos += pressure.nanos() - startNanos;
     }
@@ -191,7 +191,10 @@ final class KernelStateMachine implements Kernel {
         }
         workNanos += pressure.nanos() - startNanos;
         boolean admitsHeavyWork = pressure.admitsHeavyWork();
-        return agenda.hasTask(admitsHeavyWork) || (admitsHeavyWork && hosting.heldTurns.isWriting()) || isAlarmDue();
+        return agenda.hasTask(admitsHeavyWork)
+                || (admitsHeavyWork && hosting.heldTurns.isWriting())
+                || isAlarmDue()
+                || alarms.isCrowdDue();
     }
 
     @Override
@@ -201,7 +204,7 @@ final class KernelStateMachine implements Kernel {
         }
         long sealMillis = sealMillis();
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
-        long alarmMillis = Math.min(alarms.dueMillis(), hosting.clients.dueMillis());
+        long alarmMillis = Math.min(Math.min(alarms.dueMillis(), alarms.crowdDueMillis()), hosting.clients.dueMillis());
         long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
         return Math.max(0, Math.min(untilSeal, untilAlarm));
     }
@@ -468,18 +471,40 @@ final class KernelStateMachine implements Kernel {
     private void ringAlarms() {
         owedAlarms = areAlarmsBehind ? owedAlarms + alarms.takeSetCount() : 0;
         for (int rung = 0; rung < STEP_ALARMS && isAlarmDue(); rung++) {
-            ringFirstAlarm();
+            ring(alarms.takeFirst());
         }
         for (; owedAlarms > 0 && !store.isBatchFull() && isAlarmDue(); owedAlarms--) {
-            ringFirstAlarm();
+            ring(alarms.takeFirst());
         }
         areAlarmsBehind = isAlarmDue();
         // Those that other alarms have set carry on work that is meant to go in small steps.
         var _ = alarms.takeSetCount();
+        scheduleCrowd();
     }
 
-    private void ringFirstAlarm() {
-        Alarms.Alarm alarm = alarms.takeFirst();
+    /** The crowd rings as one flow. The vats that it has woken go before its next slice, so few of them wait at once. */
+    private void scheduleCrowd() {
+        if (!hasCrowdTask && alarms.isCrowdDue()) {
+            hasCrowdTask = true;
+            agenda.workFor(flowOf(store.kernel()));
+            agenda.add(RunQueue.Kind.CROWD, Names.NONE);
+        }
+    }
+
+    private void ringCrowd(Slice slice) {
+        for (int rung = 0; !slice.isOver(rung) && alarms.isCrowdDue(); rung++) {
+            ring(alarms.takeFromCrowd());
+        }
+        hasCrowdTask = false;
+        scheduleCrowd();
+    }
+
+    /** The flow of what a kernel causes, and no vat. No vat has serial number zero. */
+    private static long flowOf(int kernel) {
+        return Names.of(Math.floorMod(kernel, Names.MAX_KERNELS), 0, Names.Kind.RECORD);
+    }
+
+    private void ring(Alarms.Alarm alarm) {
         agenda.workFor(alarm.vat());
         hosting.scheduler.ring(alarm, new Slice(store, pressure));
         protocol.router.endStep();
@@ -533,6 +558,7 @@ final class KernelStateMachine implements Kernel {
                 // A page is a whole step's work.
                 steps = budget;
             }
+            case CROWD -> ringCrowd(slice);
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();

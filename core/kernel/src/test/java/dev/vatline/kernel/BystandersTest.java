@@ -169,9 +169,6 @@ class BystandersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a vat with over 512 steps has a line of timers of its own",
-            withExceptions = AssertionError.class)
     void herTimerDoesNotWaitForThoseOfSeveralVatsThatCameDueJustBefore() {
         int vats = 10;
         // Small parts would give each of these vats a line after 16 timers.

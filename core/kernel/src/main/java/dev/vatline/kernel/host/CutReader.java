@@ -77,6 +77,7 @@ public final class CutReader {
             Space.ENTRIES,
             Space.EXPORTS,
             Space.ALARMS,
+            Space.CROWDED_ALARMS,
             Space.LINED_TIMERS);
 
     private final Listener listener;

@@ -73,6 +73,7 @@ public final class GraphScan {
             case HEADER,
                     AGENDA,
                     ALARMS,
+                    CROWDED_ALARMS,
                     LINKS,
                     HEAVY_RUNS,
                     ARRIVALS,

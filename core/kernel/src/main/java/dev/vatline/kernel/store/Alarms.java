@@ -2,11 +2,12 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import dev.vatline.base.Versions;
 
-/** What must happen at a later time. Only the earliest deadlines are in memory. */
+/**
+ * What must happen at a later time. Alarms ring in the order of their deadlines, but for those of the <em>crowd</em>: the
+ * {@linkplain TimerLines lines} whose timers were set for a time that already had very many. All others pass those. See journal/crowds.md.
+ */
 public final class Alarms {
     /** What an alarm is for. Stored by position, so new kinds go at the end. */
     public enum Kind {
@@ -43,43 +44,25 @@ public final class Alarms {
         }
     }
 
-    /** Enough for about a second of a busy kernel's timers, so that most are never read back. */
-    private static final int NEAR_ALARMS = 2048;
-
-    private static final Key END = new Key(Long.MAX_VALUE, 0);
-
     public final Leaps leaps;
 
     private final Store store;
-    private final Table<Alarm> alarms;
-
-    /** Every alarm before {@link #horizon}. One that is cancelled stays until it is first. */
-    private KeyHeap near = new KeyHeap();
-
-    private boolean hasCancelled;
-
-    /** One that was found to be set, and has not been removed since. */
-    private Key stillSet = END;
-
-    private Key horizon = new Key(0, 0);
+    private final AlarmQueue usual;
+    private final AlarmQueue crowd;
+    private final Crowding crowding = new Crowding();
     private long setCount;
 
     public Alarms(Store store) {
         this.store = store;
         leaps = new Leaps(store);
-        alarms = store.table(Space.ALARMS, Alarm::write, Alarm::read);
+        usual = new AlarmQueue(store.table(Space.ALARMS, Alarm::write, Alarm::read));
+        crowd = new AlarmQueue(store.table(Space.CROWDED_ALARMS, Alarm::write, Alarm::read));
     }
 
     public void set(long deadlineMillis, Alarm alarm) {
-        alarms.add(deadlineMillis, alarm.id, alarm);
+        usual.set(deadlineMillis, alarm);
+        crowding.count(deadlineMillis, 1);
         setCount++;
-        Key key = new Key(deadlineMillis, alarm.id);
-        if (key.compareTo(horizon) < 0) {
-            near.add(key);
-        }
-        if (near.size() > 2 * NEAR_ALARMS) {
-            fill(Stream.generate(near::removeFirst).limit(NEAR_ALARMS + 1).toList());
-        }
     }
 
     /** How many have been set since the last call. */
@@ -91,58 +74,57 @@ public final class Alarms {
 
     /** Returns whether it was set. */
     public boolean cancel(long deadlineMillis, long id) {
-        Key key = new Key(deadlineMillis, id);
-        if (key.compareTo(horizon) < 0 && key.compareTo(near.first()) < 0) {
-            return false;
-        }
-        noteCancelled(deadlineMillis);
-        return alarms.remove(deadlineMillis, id) != null;
+        boolean wasSet = usual.cancel(deadlineMillis, id);
+        crowding.count(deadlineMillis, wasSet ? -1 : 0);
+        return wasSet;
     }
 
     /** As {@link #cancel}, for one that was set and has not been cancelled. If it is not due yet, it need not be fetched. */
     public void withdraw(long deadlineMillis, long id) {
         if (deadlineMillis > store.timeMillis()) {
-            noteCancelled(deadlineMillis);
-            alarms.discard(deadlineMillis, id);
+            usual.discard(deadlineMillis, id);
+            crowding.count(deadlineMillis, -1);
         } else {
             cancel(deadlineMillis, id);
         }
     }
 
-    /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
+    /** When the next alarm outside the crowd is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        while (hasCancelled && near.size() > 0 && !near.first().equals(stillSet)) {
-            Key first = near.first();
-            if (alarms.peek(first.major(), first.minor()) == null) {
-                var _ = near.removeFirst();
-            } else {
-                stillSet = first;
-            }
-        }
-        if (near.size() == 0 && alarms.size() > 0) {
-            fill(alarms.keys(horizon, END, NEAR_ALARMS + 1));
-            hasCancelled = false;
-        }
-        return near.first().major();
+        return usual.dueMillis();
     }
 
     /** Removes the alarm that {@link #dueMillis} has just spoken of. */
     public Alarm takeFirst() {
-        Key key = near.removeFirst();
-        stillSet = END;
-        return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
+        crowding.count(usual.dueMillis(), -1);
+        return usual.takeFirst();
     }
 
-    private void noteCancelled(long deadlineMillis) {
-        hasCancelled |= deadlineMillis <= horizon.major();
-        if (deadlineMillis == stillSet.major()) {
-            stillSet = END;
-        }
+    /** Whether a further timer for a time must join the crowd. */
+    public boolean isCrowded(long deadlineMillis) {
+        return crowding.isCrowded(deadlineMillis) && store.version() >= Versions.V6;
     }
 
-    private void fill(List<Key> earliest) {
-        near = new KeyHeap();
-        earliest.stream().limit(NEAR_ALARMS).forEach(near::add);
-        horizon = earliest.size() > NEAR_ALARMS ? earliest.getLast() : END;
+    void setInCrowd(long deadlineMillis, Alarm alarm) {
+        crowd.set(deadlineMillis, alarm);
+    }
+
+    void cancelInCrowd(long deadlineMillis, long id) {
+        crowd.cancel(deadlineMillis, id);
+    }
+
+    /** As {@link #dueMillis}, for the crowd. */
+    public long crowdDueMillis() {
+        return crowd.dueMillis();
+    }
+
+    /** Whether the crowd's first alarm may ring. It waits for the others up to its time, which may be earlier timers of its vat. */
+    public boolean isCrowdDue() {
+        return crowd.dueMillis() <= store.timeMillis() && crowd.dueMillis() < usual.dueMillis();
+    }
+
+    /** Removes the alarm that {@link #isCrowdDue} has just spoken of. */
+    public Alarm takeFromCrowd() {
+        return crowd.takeFirst();
     }
 }

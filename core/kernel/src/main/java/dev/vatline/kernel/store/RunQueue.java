@@ -39,7 +39,9 @@ public final class RunQueue {
         /** The position from which to look for frames that wait for its sender's lost ones. */
         LOST_POSITIONS,
         /** The position from which to look for frames that were relayed to a lost kernel. */
-        LOST_RELAYS
+        LOST_RELAYS,
+        /** The {@linkplain Alarms crowd} has alarms that are due. From version 6 on. */
+        CROWD
     }
 
     /** One piece of work. */

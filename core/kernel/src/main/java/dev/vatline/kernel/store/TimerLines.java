@@ -14,6 +14,10 @@ import java.util.Objects;
 public final class TimerLines {
     private static final int TIMERS_AT_ONCE = 8;
     private static final long NO_ALARM = Long.MAX_VALUE;
+
+    /** The detail of an alarm in the crowd. */
+    private static final long IN_CROWD = 1;
+
     private static final byte[] NO_VALUE = {0};
 
     /** A timer's place in its line. Ids give the order in which timers were set only if one kernel made them all. */
@@ -89,7 +93,7 @@ public final class TimerLines {
         Line line = lines.editOrAdd(vat, 0, () -> new Line(timer));
         line.length++;
         line.from = timer.isBefore(line.from) ? timer : line.from;
-        setAlarm(vat, line, line.from.deadlineMillis);
+        setAlarm(vat, line, line.from.deadlineMillis, false);
     }
 
     /** Returns whether it was in the line. */
@@ -127,7 +131,8 @@ public final class TimerLines {
             line.from = first.get(due.size());
             if (line.from.deadlineMillis <= lastMillis) {
                 boolean isTied = line.from.deadlineMillis == alarms.dueMillis();
-                setAlarm(vat, line, line.from.deadlineMillis + (isTied ? 1 : 0));
+                boolean staysInCrowd = alarm.detail() == IN_CROWD && line.from.deadlineMillis <= store.timeMillis();
+                setAlarm(vat, line, line.from.deadlineMillis + (isTied ? 1 : 0), staysInCrowd);
             }
         }
         return due;
@@ -136,11 +141,15 @@ public final class TimerLines {
     public void resume(long vat) {
         Line line = lines.edit(vat, 0);
         if (line != null) {
-            setAlarm(vat, line, line.from.deadlineMillis);
+            setAlarm(vat, line, line.from.deadlineMillis, false);
         }
     }
 
     private List<Timer> first(long vat, Line line, int limit) {
+        // A search costs several times as much, and most lines of a crowd have one timer.
+        if (line.length == 1 && store.rows().get(line.from.key(vat)) != null) {
+            return List.of(line.from);
+        }
         byte[] end = Key.toBytes(Space.LINED_TIMERS, vat + 1, 0);
         return store.rows().keys(line.from.key(vat), end, limit).stream()
                 .map(Timer::of)
@@ -156,18 +165,22 @@ public final class TimerLines {
         }
     }
 
-    private void setAlarm(long vat, Line line, long deadlineMillis) {
+    private void setAlarm(long vat, Line line, long deadlineMillis, boolean staysInCrowd) {
         long dueMillis = Math.max(deadlineMillis, store.timeMillis());
         if (line.alarmMillis == NO_ALARM || dueMillis < line.alarmMillis) {
             cancelAlarm(vat, line);
             line.alarmMillis = dueMillis;
-            alarms.set(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(vat), 0));
+            if (staysInCrowd || alarms.isCrowded(deadlineMillis)) {
+                alarms.setInCrowd(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(vat), IN_CROWD));
+            } else {
+                alarms.set(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(vat), 0));
+            }
         }
     }
 
     private void cancelAlarm(long vat, Line line) {
-        if (line.alarmMillis != NO_ALARM) {
-            alarms.cancel(line.alarmMillis, alarmId(vat));
+        if (line.alarmMillis != NO_ALARM && !alarms.cancel(line.alarmMillis, alarmId(vat))) {
+            alarms.cancelInCrowd(line.alarmMillis, alarmId(vat));
         }
     }
 

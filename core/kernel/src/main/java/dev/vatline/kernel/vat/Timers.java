@@ -13,7 +13,8 @@ import java.util.Objects;
 /**
  * Puts each continuation that has a deadline into its vat's inbox when that comes, in order.
  *
- * <p>Most are an alarm each. One waits in its vat's {@linkplain TimerLines own line} instead if that vat has very many, or if it
+ * <p>Most are an alarm each. One waits in its vat's {@linkplain TimerLines own line} instead if that vat has very many, if its time is
+ * {@linkplain Alarms#isCrowded crowded}, or if it
  * rings and may not be the vat's next to fire.
  */
 public final class Timers {
@@ -82,7 +83,7 @@ public final class Timers {
         setInARow = vat == lastVat && store.timeMillis() == lastSetMillis ? setInARow + 1 : 1;
         lastVat = vat;
         lastSetMillis = store.timeMillis();
-        if (setInARow + store.savedSizes.continuations(vat) > mostAlarms) {
+        if (setInARow + store.savedSizes.continuations(vat) > mostAlarms || alarms.isCrowded(timer.deadlineMillis)) {
             lines.add(vat, inLine(id, timer));
         } else {
             alarms.set(timer.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
