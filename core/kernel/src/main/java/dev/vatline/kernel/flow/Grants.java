@@ -16,6 +16,9 @@ import java.util.function.LongSupplier;
  * waiting here, share one budget. When that is spent, links are topped up in turn as work is done, or at a least rate
  * that depends on no program.
  *
+ * <p>Answers go before new work: those to the calls that this kernel has lately sent use up no grant. They reach their vats' inboxes
+ * ahead of those vats' next work, which stops an overload at its source.
+ *
  * <p>Frames often follow those of another link. A link that runs ahead of the others only moves its backlog to the gate,
  * where it costs far more, so it misses some of its turns.
  */
@@ -60,6 +63,9 @@ public final class Grants {
     /** However far behind this kernel is, it makes one least grant this often. */
     private static final long LEAST_GRANT_MILLIS = 16;
 
+    /** A call frees this many answers from the budget. It is over one, so that a backlog of answers shrinks. */
+    private static final int ANSWERS_PER_CALL = 2;
+
     /** One link's part. */
     public static final class Share {
         private final int peer;
@@ -94,6 +100,7 @@ public final class Grants {
 
     private long countedBytes;
     private long countedWork;
+    private long freeAnswers;
     private long grantedMillis;
     private long reviewedMillis;
     private double stretch = 1;
@@ -138,6 +145,18 @@ public final class Grants {
     public Share open(int peer, LongSupplier parkedFrames) {
         links++;
         return new Share(peer, parkedFrames, allowanceBytes());
+    }
+
+    /** Notes calls that this kernel has sent, and whose answers it awaits. Those can come on any link. */
+    public void expectAnswers(long calls) {
+        freeAnswers = Math.min(freeAnswers + ANSWERS_PER_CALL * calls, ANSWERS_PER_CALL * budgetBytes / WORK_BYTES);
+    }
+
+    /** Whether an answer that has come uses up no grant. */
+    public boolean takesFreeAnswer() {
+        boolean isFree = freeAnswers > 0;
+        freeAnswers -= isFree ? 1 : 0;
+        return isFree;
     }
 
     /** Notes a packet that used {@code bytes} for {@code frames}, from a sender that has {@code wantedBytes} on its way or waiting. */

@@ -2,7 +2,9 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import java.util.ArrayList;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * the frame are described in terms of it.
  */
 public final class Envelope {
+    private static final int SMALL_COST = 4 << 10;
+
     private final int receiver;
     private final long position;
     private final long[] after;
@@ -59,6 +63,20 @@ public final class Envelope {
     /** About what it will take of a grant, before it is encoded. */
     long roughCost() {
         return roughCost;
+    }
+
+    /** Whether it is a call whose answer will be sent. */
+    boolean isQuestion() {
+        return frame instanceof Call call && call.reply().watcher() != null;
+    }
+
+    boolean isSmallAnswer() {
+        return frame instanceof Frame.Resolved && roughCost <= SMALL_COST;
+    }
+
+    /** The object that it calls, or {@link Names#NONE}. */
+    long calledObject() {
+        return frame instanceof Call call && !Names.isPromise(call.target()) ? call.target() : Names.NONE;
     }
 
     public Frame frame() {

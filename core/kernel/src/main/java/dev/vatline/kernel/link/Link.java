@@ -140,7 +140,8 @@ final class Link {
         rewind(nowMillis);
     }
 
-    void heard(Packet packet, long nowMillis) {
+    /** @param opened the new frames that each of the packet's chunks has completed */
+    void heard(Packet packet, List<List<Envelope>> opened, long nowMillis) {
         isSilent = false;
         gapMillis = packet.gapMillis();
         outbox.confirmFork(packet.passedStamp());
@@ -156,12 +157,30 @@ final class Link {
             frames += chunk.endedFrames();
             unreportedBytes += chunk.bytes().length;
         }
-        grants.used(share, cost, frames, packet.wantedBytes(), nowMillis);
+        useGrant(cost, frames, opened, packet.wantedBytes(), nowMillis);
         boolean isAfterGap = packet.number() > lastHeard + 1;
         lastHeard = packet.number();
         if (cost > 0 || packet.asks() || isAfterGap) {
             oweReport(nowMillis, packet.asks() || isAfterGap);
         }
+    }
+
+    /** The answers that are free take their part off a packet's cost. */
+    private void useGrant(long cost, long frames, List<List<Envelope>> opened, long peersBytes, long nowMillis) {
+        long roughCost = 0;
+        long freeCost = 0;
+        long freeFrames = 0;
+        for (List<Envelope> envelopes : opened) {
+            for (Envelope envelope : envelopes) {
+                roughCost += envelope.roughCost();
+                if (envelope.isSmallAnswer() && grants.takesFreeAnswer()) {
+                    freeCost += envelope.roughCost();
+                    freeFrames++;
+                }
+            }
+        }
+        long usedBytes = cost - cost * freeCost / Math.max(1, roughCost);
+        grants.used(share, usedBytes, frames - freeFrames, peersBytes, nowMillis);
     }
 
     /** Stops counting on a peer that will never answer. */
@@ -171,6 +190,7 @@ final class Link {
     }
 
     void seal(Encoder encoder, long nowMillis) {
+        grants.expectAnswers(outbox.unsealedQuestions());
         outbox.seal(encoder, flight.cost(), windowBytes, nowMillis);
     }
 

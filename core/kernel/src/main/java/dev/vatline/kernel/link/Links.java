@@ -309,7 +309,7 @@ public final class Links {
                     + self + " and has been told that " + packet.acknowledged() + " of its own arrived, but kernel "
                     + self + " remembers " + mostSent + " and " + gate.received(peer));
         }
-        link.heard(packet, nowMillis);
+        link.heard(packet, opened, nowMillis);
         if (isForked) {
             link.oweReport(nowMillis, true);
         } else if (!forks.isEmpty()) {

@@ -140,6 +140,15 @@ final class Outbox {
         return skips.framesBetween(acknowledged, sent);
     }
 
+    /** How many of the frames since the last seal ask for an answer. */
+    int unsealedQuestions() {
+        int questions = 0;
+        for (Envelope envelope : unsealed) {
+            questions += envelope.isQuestion() ? 1 : 0;
+        }
+        return questions;
+    }
+
     boolean mustSkip() {
         return skips.isDue() || doubts.hasV5OverrideAfter(sealedDoubts);
     }
