@@ -191,7 +191,7 @@ final class Outbox {
         List<LargeArray> arrays = new ArrayList<>(0);
         out.settingLargeAside(LargeArray::travelsApart, (array, _) -> arrays.add(array));
         for (Envelope envelope : unsealed) {
-            long next = unsent.queueOf(envelope.flow(), first + frames, heavyRuns.hasRoom());
+            long next = unsent.queueOf(envelope, heavyRuns.hasRoom());
             if (frames > 0 && (next != queue || out.size() >= store.partBytes() / 2 || !arrays.isEmpty())) {
                 store(queue, first, frames, out.finish(), arrays);
                 first += frames;

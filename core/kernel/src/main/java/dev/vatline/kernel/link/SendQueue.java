@@ -1,5 +1,6 @@
 package dev.vatline.kernel.link;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.flow.FairQueue;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.flow.Window;
@@ -13,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
- * adds more than its share of what leaves gets a queue of its own if it has to wait, and the queues take turns. That is
- * safe because order comes from fences, and not from links. {@link HeavyRuns} stores whose the bundles are.
+ * adds more than its share of what leaves gets a queue of its own if it has to wait, and the queues take turns. So do the
+ * calls to a {@linkplain HotTargets hot object}. That is safe because order comes from fences, and not from links. {@link HeavyRuns} stores whose the bundles are.
  */
 final class SendQueue {
     static final long SHARED = Long.MAX_VALUE;
@@ -22,7 +23,7 @@ final class SendQueue {
     /** The one queue of the heavy flows, while they are too finely interleaved to have one each. */
     private static final long MERGED = SHARED - 1;
 
-    private static final int MOST_OWN_RUNS = 512;
+    static final int MOST_OWN_RUNS = 512;
 
     /** Counting every small frame would cost more than sending it. So they are sampled, this often in what a light flow may add. */
     private static final int SAMPLES_WHILE_LIGHT = 8;
@@ -62,6 +63,7 @@ final class SendQueue {
     /** With more than this, the shared queue is a backlog itself. */
     private final long backlogCost;
 
+    private final HotTargets hotTargets;
     private final Queue shared = new Queue(SHARED);
     private final Map<Long, Queue> own = new HashMap<>();
     private final Map<Long, Long> addedByFlow = new HashMap<>();
@@ -88,6 +90,7 @@ final class SendQueue {
         this.quantum = quantum;
         lightCost = quantum / 4;
         backlogCost = 4 * quantum;
+        hotTargets = new HotTargets(lightCost);
     }
 
     boolean isEmpty() {
@@ -116,40 +119,55 @@ final class SendQueue {
         }
         boolean isQuiet = isEmpty() && flyingCost + batchCost <= quantum;
         if (isQuiet || shareCost >= lightCost || nowMillis - countedSinceMillis >= Grants.LAPSE_MILLIS) {
+            hotTargets.countAgain(target -> waitingCost(target) > lightCost);
             if (!addedByFlow.isEmpty()) {
                 addedByFlow.keySet().removeIf(flow -> waitingCost(flow) <= lightCost);
-                lastMerged.keySet().retainAll(addedByFlow.keySet());
+                lastMerged.keySet().removeIf(flow -> waitingCost(flow) <= lightCost);
             }
             shareCost = 0;
             countedSinceMillis = nowMillis;
         }
+        hotTargets.forgetSent(this::hasUnsent);
         mustWait = !isEmpty() || flyingCost + batchCost > windowBytes;
         long runCost = 0;
+        long target = Names.NONE;
         for (int i = 0; !isQuiet && i < envelopes.size(); i++) {
             long flow = envelopes.get(i).flow();
             runCost += envelopes.get(i).roughCost();
+            target = target == Names.NONE ? envelopes.get(i).calledObject() : target;
             if (i + 1 == envelopes.size() || envelopes.get(i + 1).flow() != flow) {
                 long counted = Window.sampleOf(
                         runCost,
                         lightCost / SAMPLES_WHILE_LIGHT,
                         envelopes.get(i).position());
                 if (counted > 0) {
-                    addedByFlow.merge(flow, counted, Long::sum);
+                    boolean isLight = addedByFlow.merge(flow, counted, Long::sum) <= lightCost;
+                    hotTargets.count(flow, isLight ? target : Names.NONE, counted);
                 }
                 mustWait |= runCost > quantum;
                 runCost = 0;
+                target = Names.NONE;
             }
         }
     }
 
-    /** Chooses the queue for a flow's frame. Without room for more runs, all flows share. */
-    long queueOf(long flow, long sequence, boolean hasRoom) {
-        if (!mustWait || addedByFlow.getOrDefault(flow, 0L) <= lightCost) {
+    /** Chooses the queue for a frame. Without room for more runs, all flows share. */
+    long queueOf(Envelope envelope, boolean hasRoom) {
+        if (!mustWait) {
+            return SHARED;
+        }
+        boolean isLight = addedByFlow.getOrDefault(envelope.flow(), 0L) <= lightCost;
+        long flow = isLight ? hotTargets.targetOf(envelope) : envelope.flow();
+        if (isLight && flow == Names.NONE) {
             return SHARED;
         }
         if (!hasRoom) {
             isMixed = true;
             return SHARED;
+        }
+        long sequence = Position.sequence(envelope.position());
+        if (isLight) {
+            hotTargets.join(flow, sequence);
         }
         if (runs < MOST_OWN_RUNS && !own.containsKey(MERGED)) {
             return flow;
@@ -218,7 +236,7 @@ final class SendQueue {
         Run run = queue.runs.element();
         Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
         advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
-        shareCost += chunk.cost() / Math.max(1, addedByFlow.size());
+        shareCost += chunk.cost() / Math.max(1, addedByFlow.size() - hotTargets.joinedFlows());
         if (turns != null && isInTurn) {
             turns.served(chunk.cost(), !named.runs.isEmpty());
         }
@@ -262,6 +280,11 @@ final class SendQueue {
             turns = null;
             isMixed = false;
         }
+    }
+
+    private boolean hasUnsent(long flow, long sequence) {
+        Queue queue = own.getOrDefault(flow, own.get(MERGED));
+        return queue != null && firstSequence(queue) <= sequence;
     }
 
     private long waitingCost(long flow) {

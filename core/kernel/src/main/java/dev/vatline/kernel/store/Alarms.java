@@ -49,12 +49,13 @@ public final class Alarms {
     private final Store store;
     private final AlarmQueue usual;
     private final AlarmQueue crowd;
-    private final Crowding crowding = new Crowding();
+    private final Crowding crowding;
     private long setCount;
 
     public Alarms(Store store) {
         this.store = store;
         leaps = new Leaps(store);
+        crowding = new Crowding(store.partBytes());
         usual = new AlarmQueue(store.table(Space.ALARMS, Alarm::write, Alarm::read));
         crowd = new AlarmQueue(store.table(Space.CROWDED_ALARMS, Alarm::write, Alarm::read));
     }

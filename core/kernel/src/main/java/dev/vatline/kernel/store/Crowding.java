@@ -5,11 +5,6 @@ package dev.vatline.kernel.store;
  * zero, so an answer can be wrong. That costs only fairness.
  */
 final class Crowding {
-    static final int MOST_AT_AN_INSTANT = 256;
-
-    /** With {@link #WINDOW_MILLIS}, that is about as many timers as a kernel can run. */
-    private static final int MOST_IN_A_WINDOW = 4096;
-
     private static final int WINDOW_MILLIS = 128;
 
     /** A prime, so that whole seconds and minutes do not share counters. */
@@ -17,10 +12,17 @@ final class Crowding {
 
     private final short[] instants = new short[COUNTERS];
     private final short[] windows = new short[COUNTERS];
+    private final int mostAtAnInstant;
+    private final int mostInAWindow;
+
+    /** With the usual {@code partBytes}, an instant takes 256 alarms and a window 4,096, which is about as many as a kernel can run. */
+    Crowding(int partBytes) {
+        mostAtAnInstant = partBytes / 512;
+        mostInAWindow = partBytes / 32;
+    }
 
     boolean isCrowded(long millis) {
-        return instants[index(millis)] >= MOST_AT_AN_INSTANT
-                || windows[index(millis / WINDOW_MILLIS)] >= MOST_IN_A_WINDOW;
+        return instants[index(millis)] >= mostAtAnInstant || windows[index(millis / WINDOW_MILLIS)] >= mostInAWindow;
     }
 
     void count(long millis, int change) {

@@ -65,9 +65,9 @@ class SendQueueTest {
             envelopes.getLast().fill(new Frame.Stranded(1));
         }
         queue.expect(envelopes, 0, 0, 0);
-        for (long flow : batch) {
-            flows.add(flow);
-            queue.add(queue.queueOf(flow, flows.size(), true), bundle(flows.size()));
+        for (Envelope envelope : envelopes) {
+            flows.add(envelope.flow());
+            queue.add(queue.queueOf(envelope, true), bundle(flows.size()));
         }
     }
 
