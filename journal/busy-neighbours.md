@@ -41,7 +41,7 @@ A long queue of light frames used to overtake nothing, since heavy flows could b
 
 A line also sorts a moved vat's ties, and keeps the timers of an arriving vat or a held turn. Those had two tables and two kinds of alarm, one of which stopped all others while it worked.
 
-Many vats whose timers all fall on one instant still delay the next, by up to 512 timers each. A line from 16 steps on was tried, and cured that. It was undone, because it took a call of the peak's mix to 34.4 lookups, past `PeakCostTest`'s 34. Sparing timeouts changed nothing, as the peak's are plain timers.
+Many vats whose timers all fell on one instant still delayed the next, by up to 512 timers each, until [crowds](crowds.md) got one share. A line from 16 steps on was tried, and cured that. It was undone, because it took a call of the peak's mix to 34.4 lookups, past `PeakCostTest`'s 34. Sparing timeouts changed nothing, as the peak's are plain timers.
 
 ## The directory
 

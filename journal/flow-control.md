@@ -113,7 +113,7 @@ Vats also take turns in the queues that they share:
 | Queue | A vat with a flood in it | Others |
 |---|---|---|
 | A link | Gets a queue of its own, which outlasts a cut or a change of leader | Pass it. After 16,384 stretches of floods between other frames, the rest goes in order. |
-| Timers | Fires a few at a time, once it has over 512 steps waiting | Wait for at most 512 of each vat's timers. |
+| Timers | Fires a few at a time, once it has over 512 steps waiting | Wait for at most 256 timers of one instant, since [a crowd](crowds.md) rings apart. |
 | The directory | Sends 16 requests at a time, after its first 256 | Wait for at most about 800 of each caller's requests. |
 
 ### Which references a cut leaves broken

@@ -37,6 +37,13 @@ final class KernelStateMachine implements Kernel {
     private static final int WORK_FETCHES = 1_000;
 
     private static final int STEP_ALARMS = 64;
+
+    /** Alarms that are this late are a backlog, as after an outage. */
+    private static final long OVERDUE_MILLIS = 250;
+
+    /** A backlog of alarms keeps about this many vats waiting for their turns. */
+    private static final int OVERDUE_TASKS = 256;
+
     private static final int EXAMINED_CONNECTIONS = 10_000;
 
     private final Settings settings;
@@ -57,6 +64,9 @@ final class KernelStateMachine implements Kernel {
 
     /** How many alarms may ring beyond those of a step, since as many have been set while others were overdue. */
     private long owedAlarms;
+
+    /** How many tasks the last call of {@link #work} ran. */
+    private int lastTasks;
 
     private boolean hasCrowdTask;
     private boolean hasStarted;
@@ -181,6 +191,7 @@ final class KernelStateMachine implements Kernel {
         long startNanos = pressure.nanos();
         hosting.timeWaits.wakeAnswered();
         ringAlarms();
+        lastTasks = 0;
         long lastFetch = store.fetches() + WORK_FETCHES;
         for (int steps = 0; steps < budget && !store.isBatchFull() && store.fetches() < lastFetch; ) {
             int taken = writeHeldPart() + runTask(budget - steps);
@@ -466,11 +477,13 @@ final class KernelStateMachine implements Kernel {
 
     /**
      * All vats' alarms are in one queue. So while that is behind, they ring at least as fast as they are set, or one vat's would keep the others' waiting
-     * without end. The turns that set more wait meanwhile, since they too stop at a full batch.
+     * without end. The turns that set more wait meanwhile, since they too stop at a full batch. Beyond that, a backlog wakes vats no faster than they run.
      */
     private void ringAlarms() {
         owedAlarms = areAlarmsBehind ? owedAlarms + alarms.takeSetCount() : 0;
-        for (int rung = 0; rung < STEP_ALARMS && isAlarmDue(); rung++) {
+        boolean isBacklog = agenda.size() >= OVERDUE_TASKS && alarms.dueMillis() <= store.timeMillis() - OVERDUE_MILLIS;
+        int most = isBacklog ? Math.clamp(lastTasks / 2, 1, STEP_ALARMS) : STEP_ALARMS;
+        for (int rung = 0; rung < most && isAlarmDue(); rung++) {
             ring(alarms.takeFirst());
         }
         for (; owedAlarms > 0 && !store.isBatchFull() && isAlarmDue(); owedAlarms--) {
@@ -530,6 +543,7 @@ final class KernelStateMachine implements Kernel {
         if (task == null) {
             return 0;
         }
+        lastTasks++;
         Slice slice = new Slice(store, pressure);
         int steps = run(task, budget, slice);
         long elapsedNanos = slice.elapsedNanos();

@@ -13,6 +13,7 @@ import dev.vatline.wire.Act;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Very many vats, each of them light, fill a queue that they share with Ann. */
 class CrowdsTest {
@@ -44,6 +45,34 @@ class CrowdsTest {
     }
 
     @Test
+    void timersThatAnOutageHasMadeOverdueDoNotAllWakeAtOnce() {
+        armCrowd(3000, 3000);
+        script.rig.machines.get(1).crawl();
+        script.rig.machines.get(1).crash(30_000);
+
+        script.rig.clock.runUntil("many had fired", () -> done > 1000);
+
+        assertThat(script.kernel(1).census().heldFrames()).as("unread mail").isLessThan(400);
+        script.rig.clock.runUntil("all had fired", () -> done == 3000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a timer that is set for a crowded time joins the crowd",
+            withExceptions = AssertionError.class)
+    void aNewTimerPassesThoseThatAnOutageHasMadeOverdue() {
+        long dueMillis = armCrowd(3000, 3000);
+        script.on("nap", play -> setTimer(play, "woke", dueMillis + 15_500));
+        script.client.ask(script.vat("ann", 1), "nap");
+        script.rig.machines.get(1).crawl();
+        script.rig.machines.get(1).crash(30_000);
+
+        script.rig.clock.runUntil("she woke", () -> !script.seen.isEmpty());
+
+        assertThat(done).isLessThan(1500);
+    }
+
+    @Test
     void aBusyVatKeepsAFairShareBesideACrowdOfTimers() {
         armCrowd(3000, 0);
         int[] rounds = {0};
@@ -72,9 +101,21 @@ class CrowdsTest {
 
     @Test
     void aCallPassesThoseOfManyPayersToOneAccount() {
+        assertThatACallPassesPayersOf(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither a sender nor a target is heavy", withExceptions = AssertionError.class)
+    void aCallPassesThoseOfManyPayersToManyAccounts() {
+        assertThatACallPassesPayersOf(100);
+    }
+
+    private void assertThatACallPassesPayersOf(int count) {
         script = new Script(Settings.DEFAULT.withChunkBytes(16 << 10));
         int payers = 1000;
-        long account = script.vat("account", 2);
+        List<Long> accounts = IntStream.range(0, count)
+                .mapToObj(number -> script.vat("account" + number, 2))
+                .toList();
         long bob = script.vat("bob", 2);
         long ann = script.vat("ann", 1);
         script.on("pay", play -> {
@@ -90,7 +131,8 @@ class CrowdsTest {
         script.on("call", play -> play.tell(play.argument(0), "light"));
         List<Long> all = vats("payer", payers);
         script.rig.network.freeze(1, 2, 3_000);
-        all.forEach(payer -> script.client.tell(payer, "pay", account));
+        IntStream.range(0, payers)
+                .forEach(payer -> script.client.tell(all.get(payer), "pay", accounts.get(payer % count)));
         script.rig.clock.runFor(1_000);
         script.client.ask(ann, "call", bob);
 
