@@ -205,7 +205,7 @@ final class KernelStateMachine implements Kernel {
         return agenda.hasTask(admitsHeavyWork)
                 || (admitsHeavyWork && hosting.heldTurns.isWriting())
                 || isAlarmDue()
-                || alarms.isCrowdDue();
+                || (!hasCrowdTask && alarms.isCrowdDue());
     }
 
     @Override
