@@ -41,5 +41,12 @@
         </dependency>
       </dependencies>
     </profile>
+    <!-- "./vatline test" with its quick option runs only these of the whole-cluster tests. -->
+    <profile>
+      <id>few-clusters</id>
+      <properties>
+        <surefire.includes>FormatsTest,FaultTest,WorldTest,TestKitTest,OrderTest,OverloadTest,CrashTest,FailoverTest</surefire.includes>
+      </properties>
+    </profile>
   </profiles>
 </project>
