@@ -32,6 +32,7 @@ final class Holdings {
     private static final int CLAIMS_BETWEEN_COLLECTIONS = 250_000;
 
     private static final int MOST_SEARCHED_CLAIMS = 64;
+    private static final int MOST_CLAIMS_FOR_PASSING = 1024;
 
     private record Debt(Act.Release release, long afterRequest) {}
 
@@ -195,12 +196,29 @@ final class Holdings {
         }
         for (Held.Claim claim : claims.values()) {
             Held held = claim.get();
-            if (held != null
-                    && (held.export != null || (Names.isPromise(claim.kernelName) && held.outcome() == null))) {
+            if (held != null && expectsNews(held)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Whether no call can come, and no other promise can settle but a lookup's. A client with very many names says no. */
+    boolean expectsOnlyLookupsBeside(long promise) {
+        if (claims.size() > MOST_CLAIMS_FOR_PASSING) {
+            return false;
+        }
+        for (Held.Claim claim : claims.values()) {
+            Held held = claim.get();
+            if (held != null && claim.kernelName != promise && !held.isLookup && expectsNews(held)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean expectsNews(Held held) {
+        return held.export != null || (Names.isPromise(held.claim.kernelName) && held.outcome() == null);
     }
 
     /** Whether a release or an ignored refusal waits to be sent. */

@@ -102,6 +102,8 @@ final class Lookup {
     }
 
     private static Held held(Remote reference, ClientScope scope) {
-        return scope.own(Objects.requireNonNull(References.handleOf(reference)));
+        Held answer = scope.own(Objects.requireNonNull(References.handleOf(reference)));
+        answer.isLookup = true;
+        return answer;
     }
 }

@@ -19,18 +19,22 @@ final class Previews {
      * The next preview, once every event before its own has been handled or previewed.
      *
      * @param awaitsEvent whether a promise may settle only by its numbered event
+     * @param mayPass whether a promise may settle before whatever those events are about
      */
-    Event.@Nullable Told next(long eventsSeen, LongPredicate awaitsEvent) {
+    Event.@Nullable Told next(long eventsSeen, LongPredicate awaitsEvent, LongPredicate mayPass) {
         lastShown = Math.max(lastShown, eventsSeen);
         while (!early.isEmpty() && early.element().number() <= lastShown) {
             early.remove();
         }
-        if (early.isEmpty()
-                || early.element().number() > lastShown + 1
-                || awaitsEvent.test(early.element().told().promise())) {
+        if (early.isEmpty()) {
             return null;
         }
-        lastShown++;
+        long number = early.element().number();
+        long promise = early.element().told().promise();
+        if (awaitsEvent.test(promise) || (number > lastShown + 1 && !mayPass.test(promise))) {
+            return null;
+        }
+        lastShown = number;
         return early.remove().told();
     }
 

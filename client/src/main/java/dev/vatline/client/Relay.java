@@ -91,6 +91,12 @@ public final class Relay {
         return this;
     }
 
+    /** Lets a result that another kernel has committed be shown before earlier ones that its own kernel has yet to commit. */
+    public Relay inAnyOrder() {
+        session.onLoop(session::showInAnyOrder);
+        return this;
+    }
+
     public Scope scope() {
         return session.scope;
     }

@@ -17,29 +17,44 @@ class PreviewsTest {
     void aPreviewOvertakesNoEventThatIsWithheld() {
         previews.add(new ToClient.Preview(5, FIRST));
         previews.add(new ToClient.Preview(6, SECOND));
-        assertThat(previews.next(3, _ -> false)).isNull();
+        assertThat(previews.next(3, _ -> false, _ -> false)).isNull();
 
-        assertThat(previews.next(4, _ -> false)).isEqualTo(FIRST);
-        assertThat(previews.next(4, _ -> false)).isEqualTo(SECOND);
-        assertThat(previews.next(4, _ -> false)).isNull();
+        assertThat(previews.next(4, _ -> false, _ -> false)).isEqualTo(FIRST);
+        assertThat(previews.next(4, _ -> false, _ -> false)).isEqualTo(SECOND);
+        assertThat(previews.next(4, _ -> false, _ -> false)).isNull();
+    }
+
+    @Test
+    void aPreviewThatMayPassIsShownOnceThoughEventsAreWithheld() {
+        previews.add(new ToClient.Preview(5, FIRST));
+        previews.add(new ToClient.Preview(8, SECOND));
+
+        assertThat(previews.next(1, _ -> false, promise -> promise == FIRST.promise()))
+                .isEqualTo(FIRST);
+        assertThat(previews.next(1, _ -> false, promise -> promise == FIRST.promise()))
+                .isNull();
+        assertThat(previews.next(1, _ -> true, _ -> true)).isNull();
+        assertThat(previews.next(7, _ -> false, _ -> false)).isEqualTo(SECOND);
     }
 
     @Test
     void aPreviewIsDroppedOnceItsEventHasComeOrItsConnectionHasGone() {
         previews.add(new ToClient.Preview(5, FIRST));
         previews.add(new ToClient.Preview(7, SECOND));
-        assertThat(previews.next(5, _ -> false)).isNull();
+        assertThat(previews.next(5, _ -> false, _ -> false)).isNull();
 
         previews.connectionOpened();
-        assertThat(previews.next(6, _ -> false)).isNull();
+        assertThat(previews.next(6, _ -> false, _ -> false)).isNull();
     }
 
     @Test
     void aPreviewOvertakesNoneThatAwaitsItsEvent() {
         previews.add(new ToClient.Preview(5, FIRST));
         previews.add(new ToClient.Preview(6, SECOND));
-        assertThat(previews.next(4, promise -> promise == FIRST.promise())).isNull();
+        assertThat(previews.next(4, promise -> promise == FIRST.promise(), _ -> false))
+                .isNull();
 
-        assertThat(previews.next(5, promise -> promise == FIRST.promise())).isEqualTo(SECOND);
+        assertThat(previews.next(5, promise -> promise == FIRST.promise(), _ -> false))
+                .isEqualTo(SECOND);
     }
 }
