@@ -161,6 +161,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Keyed requests](keyed-requests.md) | Holding a request in the client until its promises settle, so that a key is one hash and one result. The wait has since moved to the caller. |
 | [Small keys](small-keys.md) | One row for an idempotency key, expiry in passes, and why a POST stays slow |
 | [Flat keys](flat-keys.md) | Why a key cost more as others piled up: rows that scatter, and a filter of the keys on disk |
+| [Crossings](crossings.md) | The round trips that POSTs and lookups paid, which of them a promise needs, and batches |
 | [Cheaper POSTs](cheaper-posts.md) | Going straight to the right host, books of tickets, and the benchmark's caller |
 | [Early requests](early-requests.md) | Sending a `once` before its promises settle, so that no answer passes it. Only 0.5.0's clients do. |
 | [`once` waits](once-waits.md) | Waiting in the caller, so that nothing is held back; `resultOf`; and `once` in the random runs |

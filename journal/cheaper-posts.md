@@ -40,7 +40,7 @@ The five commits in a row are one suspect. Another is the caller, which took 130
 
 | Design | Why not |
 |---|---|
-| The key's host answers with the result itself, and passes no promise | The answer would go back by way of that host. From another region that adds 80 ms. |
+| The key's host answers with the result itself, and passes no promise | The answer would go back by way of that host. From another region that adds 80 ms. Release 0.6.0 [does this](crossings.md#the-keys-host-answers), since it saves a commit. |
 | Tickets in the gateway's memory | Saves two commits of five. But behind a balancer, a node's restart would fail the requests that it had redirected. |
 | A fresh key in place of a ticket | Keeps every result for a day. |
 | One lookup for the requests that come together | One's refusal would break the reference for the others. |

@@ -20,6 +20,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | A call's id whose name is of the kind `OBJECT` | `CallId.kindAt`. Clients of 0.5.0 read any kind of name there. |
 | A row that lists what it shares | `SharedRows.prepare` |
 | Notes after a value that say which texts are times | `notesTimes`, in a vat and in a client. A client of 0.5.0 reads them as dates that apply nowhere. |
+| The host's `postOnce`, `startPosts`, `replyToPosts` and `resultsOfUsedKey` | `KeyedSender` in the gateway |
 | A service's table `traces` | `CallQueue` leaves it empty at 5. |
 | The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
 | The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |

@@ -10,6 +10,7 @@ import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.FrontDesk.Keyed;
 import dev.vatline.values.directory.FrontDesk.Ticket;
@@ -147,6 +148,14 @@ interface Calls {
 
         /** At the key's shard, which knows whether a token with more names made an earlier attempt. */
         Promise<Keyed> refuseKey(KeyedCalls.Key key, String vat);
+    }
+
+    /** At the keys' shard. They need cluster version 6. */
+    interface OfPostReplies {
+        Promise<List<FrontDesk.Reply>> startPosts(List<PostReplies.Checked> posts);
+
+        /** From itself, so that each large result travels alone. */
+        Promise<Keyed> resultsOfUsedKey(KeyedCalls.Key key, String fingerprint);
     }
 
     interface OfLostKeys {

@@ -18,6 +18,7 @@ interface Host
                 Calls.OfAdopting,
                 Calls.OfSessionNames,
                 Calls.OfKeyedCalls,
+                Calls.OfPostReplies,
                 Calls.OfLostKeys,
                 Calls.OfShownReferences,
                 Calls.OfTickets,

@@ -12,6 +12,7 @@ interface HostSteps
                 Steps.OfAdopting,
                 Steps.OfSessionNames,
                 Steps.OfKeyedCalls,
+                Steps.OfPostReplies,
                 Steps.OfAnsweredKeys,
                 Steps.OfShownReferences,
                 Steps.OfTickets,

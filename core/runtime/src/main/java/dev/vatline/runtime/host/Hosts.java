@@ -1,6 +1,7 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
@@ -9,6 +10,7 @@ import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.Order;
@@ -162,6 +164,11 @@ record Hosts(
     /** The vat must have been built. */
     int kernelOf(Shard.Listing vat) {
         return topology.successorOf(vat.kernel().orElseGet(() -> Names.maker(nameOf(vat.root()))));
+    }
+
+    /** What the caller would get if this turn threw it. */
+    Failure failureOf(RuntimeException refusal) {
+        return Outcomes.toFailure(Outcomes.threw(refusal, scope.origin()));
     }
 
     long nameOf(Remote reference) {

@@ -55,14 +55,22 @@ public record KeyedCalls(
      * @param start the result of its first call
      */
     public record First(String fingerprint, Promise<Object> result, Optional<Promise<Object>> start) {
-        /** If the last call did not run, the chain has the certainty of its first. */
+        /** The chain's failure. If the last call did not run, that has the certainty of the first, once that is known. */
+        Optional<Failure> failure() {
+            return result.failure().flatMap(last -> {
+                if (last.certainty() != Failure.Certainty.NOT_RUN) {
+                    return Optional.of(last);
+                }
+                return start.filter(Promise::isSettled)
+                        .map(first -> first.failure().map(Failure::certainty).orElse(Failure.Certainty.THREW))
+                        .map(certainty ->
+                                new Failure(certainty, last.type(), last.message(), last.origin(), last.details()));
+            });
+        }
+
         boolean hasEndedUnknown(String failureType) {
-            return result.failure()
-                    .filter(last -> last.type().equals(failureType))
-                    .flatMap(last -> last.certainty() == Failure.Certainty.NOT_RUN
-                            ? start.flatMap(Promise::failure)
-                            : Optional.of(last))
-                    .filter(failure -> failure.certainty() == Failure.Certainty.UNKNOWN)
+            return failure()
+                    .filter(it -> it.type().equals(failureType) && it.certainty() == Failure.Certainty.UNKNOWN)
                     .isPresent();
         }
     }
@@ -88,7 +96,7 @@ public record KeyedCalls(
         return unlessKnown(key, fingerprint, () -> call(key, fingerprint, target, messages));
     }
 
-    private Promise<Keyed> unlessKnown(Key key, String fingerprint, Supplier<Keyed> call) {
+    Promise<Keyed> unlessKnown(Key key, String fingerprint, Supplier<Keyed> call) {
         AnsweredKeys.Answer answer = answered.find(key);
         if (answer != null && answer.isFor(digests(fingerprint))) {
             return Promise.of(resultsOf(answer));
@@ -134,13 +142,22 @@ public record KeyedCalls(
 
     @Override
     public Promise<Keyed> refuseKey(Key key, String vat) {
+        return Promise.failed(refusalOfVat(key, vat));
+    }
+
+    /** For a token that may not look the vat up. */
+    Refusal refusalOfVat(Key key, String vat) {
         Refusal refusal = isKnown(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key.key());
-        return Promise.failed(refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal);
+        return refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal;
     }
 
     @Override
     public Promise<Boolean> mayHaveHad(Key key) {
-        return Promise.of(isKnown(key) || lost.refusalOfKey(key.key()) != null);
+        return Promise.of(!isNew(key));
+    }
+
+    boolean isNew(Key key) {
+        return !isKnown(key) && lost.refusalOfKey(key.key()) == null;
     }
 
     @Override
@@ -151,7 +168,11 @@ public record KeyedCalls(
 
     @Override
     public void keyAnswered(Key key) {
-        First first = firsts.get(key);
+        beginLifetime(key, firsts.get(key));
+    }
+
+    /** Follows the end of a key's calls. */
+    void beginLifetime(Key key, @Nullable First first) {
         byte[] plain = first == null
                 ? null
                 : KeySweep.plainBytes(hosts.scope().delivery().settled(hosts.nameOf(first.result)));
@@ -207,6 +228,13 @@ public record KeyedCalls(
     }
 
     private Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
+        First first = start(key, fingerprint, target, messages);
+        hosts.after(first.result).keyAnswered(key);
+        return new Keyed(first.start, first.result, Optional.empty());
+    }
+
+    /** Sends a new key's calls. The caller must save a step that {@linkplain #beginLifetime follows} them. */
+    First start(Key key, String fingerprint, Remote target, List<Packed> messages) {
         TurnScope scope = hosts.scope();
         NameHandle start = scope.call(
                 References.exported(target, scope), messages.getFirst().unpack(scope));
@@ -217,8 +245,7 @@ public record KeyedCalls(
         First first = new First(
                 fingerprint, References.promise(last, Scalar.ANY), Optional.of(References.promise(start, Scalar.ANY)));
         firsts.put(key, first);
-        hosts.after(first.result).keyAnswered(key);
-        return new Keyed(first.start, first.result, Optional.empty());
+        return first;
     }
 
     /** A caller with no session is only shown the names of a result's references, so its node need not be given them. */
@@ -257,7 +284,7 @@ public record KeyedCalls(
         return lots;
     }
 
-    private static List<String> digests(String fingerprint) {
+    static List<String> digests(String fingerprint) {
         return List.of(fingerprint.split(" ", -1));
     }
 }

@@ -12,6 +12,7 @@ record KeysJob(
         Table<Integer, Instant> lostKeys) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(KeyedCalls.class, KeysJob::calls),
+            new Parts.Maker<>(PostReplies.class, parts -> new PostReplies(calls(parts), parts.hosts)),
             new Parts.Maker<>(AnsweredKeys.class, KeysJob::answered),
             new Parts.Maker<>(LostKeys.class, KeysJob::lost));
 

@@ -239,23 +239,60 @@ record Reception(
 
     @Override
     public Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages) {
-        if (key.length() > KeyedCalls.KEY_CHARS || fingerprint.length() > KeyedCalls.KEY_CHARS || messages.isEmpty()) {
+        KeyedCalls.Key own = new KeyedCalls.Key(holder(), key);
+        if (!mayReach(new Post(key, fingerprint, vat, messages), Objects.requireNonNull(hosts.grant()))) {
+            return hosts.shardOf(key).refuseKey(own, vat);
+        }
+        Calls.OfKeyedCalls keys = hosts.has(key) ? ownKeys : hosts.shardOf(key);
+        return keys.callVatUnlessKnown(own, fingerprint, vat, messages);
+    }
+
+    @Override
+    public Promise<List<Reply>> postOnce(List<Post> posts) {
+        Grant grant = Objects.requireNonNull(hosts.grant(), "only a client can ask this");
+        List<PostReplies.Checked> checked =
+                posts.stream().map(post -> check(post, grant)).toList();
+        if (posts.size() > MOST_POSTS
+                || posts.stream()
+                                .mapToInt(post -> hosts.shardNumber(post.key()))
+                                .distinct()
+                                .count()
+                        != 1) {
+            throw new IllegalArgumentException("send from 1 to " + MOST_POSTS + " posts, with keys of one shard");
+        }
+        String key = posts.getFirst().key();
+        Calls.OfPostReplies home = hosts.has(key) ? new PostReplies(ownKeys, hosts) : hosts.shardOf(key);
+        return home.startPosts(checked);
+    }
+
+    private PostReplies.Checked check(Post post, Grant grant) {
+        var key = new KeyedCalls.Key(grant.holder(), post.key());
+        try {
+            return new PostReplies.Checked(key, post, mayReach(post, grant), Optional.empty());
+        } catch (Refusal refusal) {
+            return new PostReplies.Checked(key, post, false, Optional.of(hosts.failureOf(refusal)));
+        }
+    }
+
+    /** Whether the token may look the vat up. It throws what every attempt would be refused with. */
+    private static boolean mayReach(Post post, Grant grant) {
+        if (post.key().length() > KeyedCalls.KEY_CHARS
+                || post.fingerprint().length() > KeyedCalls.KEY_CHARS
+                || post.messages().isEmpty()) {
             throw new Refusal(
                     "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
         }
-        Refusals.checkName("vat", vat);
-        if (!mayLookUp(vat)) {
-            return hosts.shardOf(key).refuseKey(new KeyedCalls.Key(holder(), key), vat);
+        Refusals.checkName("vat", post.vat());
+        if (!grant.mayLookUp(post.vat())) {
+            return false;
         }
-        Grant grant = Objects.requireNonNull(hosts.grant());
-        for (Packed message : messages) {
+        for (Packed message : post.messages()) {
             String objection = grant.objectionTo(new Value(message.bytes(), new long[0]));
             if (objection != null) {
                 throw new Refusals.NotAllowed(objection);
             }
         }
-        Calls.OfKeyedCalls keys = hosts.has(key) ? ownKeys : hosts.shardOf(key);
-        return keys.callVatUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, vat, messages);
+        return true;
     }
 
     @Override

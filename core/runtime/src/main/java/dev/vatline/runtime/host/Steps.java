@@ -123,6 +123,10 @@ interface Steps {
         Promise<Void> reportUnshown(KeyedCalls.Key key, Promise<Object> result);
     }
 
+    interface OfPostReplies {
+        Promise<List<FrontDesk.Reply>> replyToPosts(List<PostReplies.Taken> posts);
+    }
+
     interface OfShownReferences {
         Promise<Map<String, Long>> joinMarks(List<Promise<Map<String, Long>>> parts);
 

@@ -1,6 +1,7 @@
 package dev.vatline.values.directory;
 
 import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
@@ -34,6 +35,24 @@ public interface FrontDesk extends Remote {
      */
     record Keyed(Optional<Promise<Object>> first, Promise<Object> last, Optional<Unheld> unheld) {}
 
+    /** The arguments of one {@link #callOnce}. */
+    record Post(String key, String fingerprint, String vat, List<Packed> messages) {}
+
+    /** What a key's host says of a {@link Post}. Whatever it says of an outcome, it has saved. */
+    sealed interface Reply {
+        /** The last call's result, which is small and has no references. */
+        record Result(byte[] value) implements Reply {}
+
+        /** The chain's failure, which is {@code NOT_RUN} only if none of its calls ran. */
+        record Failed(Failure failure) implements Reply {}
+
+        /** What {@link #callOnce} would have failed with. */
+        record Refused(Failure failure) implements Reply {}
+
+        /** What {@link #callOnce} would have given, for any other outcome, and for a repeat of a call that is under way. */
+        record Promised(Promise<Keyed> results) implements Reply {}
+    }
+
     /** A value that comes with only the names of its references. */
     record Unheld(byte[] bytes, List<Long> names) {}
 
@@ -42,6 +61,9 @@ public interface FrontDesk extends Remote {
 
     /** The most tickets that are given out together. They share one row and one timer. */
     int BOOK_TICKETS = Long.SIZE;
+
+    /** The most posts that go to a host together. They share its turns. */
+    int MOST_POSTS = 64;
 
     Remote lookup(String name, String caller);
 
@@ -86,6 +108,12 @@ public interface FrontDesk extends Remote {
      *     request had none of them.
      */
     Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
+
+    /**
+     * As {@link #callOnce} for each of several keys of one shard. It answers once the calls of the new keys have ended, with
+     * plain data where it can, which a session need not save before its client sees it. It needs cluster version 6.
+     */
+    Promise<List<Reply>> postOnce(List<Post> posts);
 
     /** What {@link #callOnce} gave for a key of the caller's holder, or empty until its last call has an outcome.
      * It sends nothing, and fails with {@code NoSuchKey} if there is none. */

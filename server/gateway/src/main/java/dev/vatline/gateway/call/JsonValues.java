@@ -35,6 +35,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -68,6 +69,8 @@ public final class JsonValues {
                     .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
                     .build())
             .build();
+
+    private static final ObjectWriter SORTING = MAPPER.writer().with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
 
     private JsonValues() {}
 
@@ -164,9 +167,7 @@ public final class JsonValues {
 
     /** The same text for all data that differs only in the order of keys. */
     static String writeSorted(Object data) {
-        return MAPPER.writer()
-                .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                .writeValueAsString(data);
+        return SORTING.writeValueAsString(data);
     }
 
     private static @Nullable Object parse(String word) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestKeys {
     static final String OUTCOMES = "/call/";
 
+    private static final Pattern QUOTED = Pattern.compile("^\"(.*)\"$");
     private static final Pattern RESPOND_ASYNC = Pattern.compile("(?i)(^|,)\\s*+respond-async\\s*+($|[,;])");
 
     private RequestKeys() {}
@@ -25,7 +26,9 @@ final class RequestKeys {
         if (headers.size() > 1) {
             throw new Rejection(400, "BadRequest", "a request may have only one Idempotency-Key");
         }
-        return headers.isEmpty() ? null : checked(headers.getFirst().replaceFirst("^\"(.*)\"$", "$1"));
+        return headers.isEmpty()
+                ? null
+                : checked(QUOTED.matcher(headers.getFirst()).replaceFirst("$1"));
     }
 
     /**

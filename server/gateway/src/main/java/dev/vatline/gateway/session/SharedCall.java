@@ -45,9 +45,22 @@ public final class SharedCall {
         return relay;
     }
 
-    /** As {@link WebSessions.Shared#shardOf}. */
-    public FrontDesk shardOf(String name) {
-        return session.shardOf(name);
+    public int clusterVersion() {
+        return session.topology().clusterVersion();
+    }
+
+    public int shardOfKey(String key) {
+        return session.topology().shardOf(key);
+    }
+
+    /** Asking this host saves a turn, though any other would pass the request on. */
+    public FrontDesk hostOfShard(int shard) {
+        return relay.frontDesk(session.topology().kernelOfShard(shard));
+    }
+
+    /** The host to ask for a vat. */
+    public FrontDesk hostToLookUp(String name) {
+        return hostOfShard(session.topology().shardOf(name));
     }
 
     WebSessions.Shared session() {
@@ -98,7 +111,7 @@ public final class SharedCall {
     }
 
     /** Runs a task unless the caller has gone. What it throws is the reply. */
-    void guard(Runnable task) {
+    public void guard(Runnable task) {
         try {
             if (!reply.isDone()) {
                 task.run();

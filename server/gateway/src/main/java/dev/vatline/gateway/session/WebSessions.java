@@ -9,7 +9,7 @@ import dev.vatline.node.WebPort;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.runtime.Topology;
 import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ public final class WebSessions {
         private Loop.Timer expiry = () -> {};
 
         private Shared(Request request, Key key) {
-            this.relay = opener(request).get();
+            this.relay = opener(request).get().inAnyOrder();
             this.loop = request.loop();
             this.key = key;
             share = memory.share();
@@ -56,9 +56,8 @@ public final class WebSessions {
             return relay;
         }
 
-        /** The host that has a vat's name or a key. Asking it saves a turn, though any other would pass the request on. */
-        FrontDesk shardOf(String name) {
-            return relay.frontDesk(site.node().topology().kernelOfName(name));
+        Topology topology() {
+            return site.node().topology();
         }
 
         TicketQueue<Request, Ticket> newTickets() {

@@ -8,11 +8,11 @@ import dev.vatline.gateway.web.HttpReply;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PlainCallTest {
+class CallAnswerTest {
     @ParameterizedTest
     @CsvSource({"Abandoned, 502", "ConnectionCut, 502", "TooLarge, 410", "ValueTooLarge, 410"})
     void aCallWhoseReferencesCouldNotBeKeptIsNotSaidNotToHaveRun(String type, int status) {
-        var reply = (HttpReply.Content) PlainCall.showUnkept(new Failure(Certainty.NOT_RUN, type, "", "kernel"));
+        var reply = (HttpReply.Content) CallAnswer.showUnkept(new Failure(Certainty.NOT_RUN, type, "", "kernel"));
 
         assertThat(reply.status()).isEqualTo(status);
         assertThat(reply.body()).asString().contains("UNKNOWN", "the call has run");
@@ -33,7 +33,7 @@ class PlainCallTest {
     void aKeyedRequestIsCalledNotRunOnlyIfEveryAttemptIsRefused(String type, int status) {
         Failure failure = new Failure(Certainty.THREW, type, "", "kernel");
 
-        assertThat(((HttpReply.Content) PlainCall.showKeyFailure(failure)).status())
+        assertThat(((HttpReply.Content) CallAnswer.showKeyFailure(failure)).status())
                 .isEqualTo(status);
     }
 }

@@ -43,7 +43,7 @@ public final class CallersBench {
     private static final byte[] PAYLOAD = new byte[Counter.PAYLOAD_BYTES];
     private static final String JSON_PAYLOAD = ",\"" + Base64.getEncoder().encodeToString(PAYLOAD) + "\"";
 
-    /** @param calls how many are timed for each way and place */
+    /** What to run. It times {@code calls} for each way and place. */
     public record Settings(int nodes, int calls, long seed) {}
 
     private record Vat(String name, CounterRack rack, int idOnSocket) {}

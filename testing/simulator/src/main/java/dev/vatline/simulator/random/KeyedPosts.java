@@ -2,27 +2,24 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.runtime.Topology;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
-import dev.vatline.values.Packed;
-import dev.vatline.values.References;
-import dev.vatline.values.Scope;
-import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
-import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Sends a few keys again and again, as the web ports of nodes that crash would for keyed POSTs. Each key must run at most once,
@@ -69,6 +66,7 @@ final class KeyedPosts {
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
+    private final int shards;
     private final List<SimulatedClient> ports;
     private final List<Answer> answers = new ArrayList<>();
     private boolean isFinishing;
@@ -77,6 +75,7 @@ final class KeyedPosts {
         this.world = world;
         dice = new SplittableRandom(setting.seed() * 89);
         kernels = world.kernelIds();
+        shards = world.map().directoryKernels();
         ports = List.of(
                 world.clientProcess("port-0", "east", options),
                 world.clientProcess("port-1", setting.regionNames().getLast(), options));
@@ -93,7 +92,8 @@ final class KeyedPosts {
         isFinishing = true;
         Client client = ports.getFirst().restart();
         for (int key = 0; key < KEYS; key++) {
-            if (!world.runUntil(post(client, client.frontDesk(), new Request(key, 0))::isDone, PATIENCE)) {
+            if (!world.runUntil(
+                    post(new Posts(client, client.kernel()), List.of(new Request(key, 0)))::isDone, PATIENCE)) {
                 throw world.failure("a keyed POST has no answer");
             }
         }
@@ -131,26 +131,42 @@ final class KeyedPosts {
             var _ = client.future(client.frontDesk().move(Move.to(VAT, kernel, Move.Authority.FORCED)));
         }
         // A web port asks the host that its own map takes for the key's, which may be out of date.
-        FrontDesk desk =
-                dice.nextBoolean() ? client.frontDesk() : new HostDirectory(scopeOf(client), kernel, "").frontDesk();
-        var _ = post(client, desk, new Request(key, dice.nextInt(6) == 0 ? 1 : 0));
+        List<Request> batch = new ArrayList<>(List.of(new Request(key, dice.nextInt(6) == 0 ? 1 : 0)));
+        for (int other = Math.max(0, key - 4); other <= key; other++) {
+            if (shardOf(other) == shardOf(key) && dice.nextInt(3) == 0) {
+                batch.add(new Request(other, dice.nextInt(6) == 0 ? 1 : 0));
+            }
+        }
+        var _ = post(new Posts(client, dice.nextBoolean() ? shardOf(key) : kernel), batch);
     }
 
-    private CompletableFuture<?> post(Client client, FrontDesk desk, Request request) {
-        Scope scope = scopeOf(client);
-        Packed message = Packed.of(Values.message("pay", List.of(request.text()), scope), scope);
-        return client.future(desk.callOnce("key-" + request.key, request.text(), VAT, List.of(message)))
-                .thenCompose(keyed -> client.future(keyed.last()))
-                .handle((receipt, error) -> {
-                    Throwable cause = error == null || error instanceof Failure ? error : error.getCause();
-                    String text = cause instanceof Failure failure
-                            ? failure.type()
-                            : String.valueOf(cause == null ? receipt : cause);
-                    return client.ended().isDone() || answers.add(new Answer(request, text));
-                });
+    /** A port whose node has not heard of the raise asks as release 0.5.0 does. */
+    private CompletableFuture<?> post(Posts port, List<Request> requests) {
+        List<FrontDesk.Post> posts = requests.stream()
+                .map(request -> port.of(textOf(request.key), VAT, "pay", request.text()))
+                .toList();
+        List<CompletableFuture<Object>> results = isRaised() && dice.nextInt(4) > 0
+                ? port.send(posts)
+                : posts.stream().map(port::sendForPromises).toList();
+        return CompletableFuture.allOf(IntStream.range(0, requests.size())
+                .mapToObj(index -> results.get(index).thenAccept(result -> {
+                    if (!port.client().ended().isDone()) {
+                        answers.add(new Answer(requests.get(index), result.toString()));
+                    }
+                }))
+                .toArray(CompletableFuture[]::new));
     }
 
-    private static Scope scopeOf(Client client) {
-        return Objects.requireNonNull(References.handleOf(client.frontDesk())).scope();
+    private boolean isRaised() {
+        return world.nodes().stream()
+                .anyMatch(node -> node.isUp() && node.metadata().clusterVersion() >= Versions.V6);
+    }
+
+    private int shardOf(int key) {
+        return Math.floorMod(Topology.hash(textOf(key)), shards);
+    }
+
+    private static String textOf(int key) {
+        return "key-" + key;
     }
 }

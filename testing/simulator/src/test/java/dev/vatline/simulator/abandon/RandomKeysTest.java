@@ -12,6 +12,7 @@ import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -19,6 +20,7 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +59,7 @@ class RandomKeysTest {
 
     private final List<String> keys = new ArrayList<>();
     private Random random;
+    private int posts;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("keys.seeds", 4));
@@ -143,6 +146,10 @@ class RandomKeysTest {
         Scope scope = References.handleOf(teller.frontDesk()).scope();
         int kernel = random.nextInt(4) == 0 ? random.nextInt(9) : Shards.numberOf(key, world);
         List<Packed> messages = List.of(Packed.of(Values.message("pay", List.of(payment), scope), scope));
+        if (posts++ % 3 > 0) {
+            var answer = new Posts(teller, kernel).send(new FrontDesk.Post(key, "same", payee, messages));
+            return () -> world.await(answer);
+        }
         var keyed = new HostDirectory(scope, kernel, "").frontDesk().callOnce(key, "same", payee, messages);
         return () -> {
             try {

@@ -9,11 +9,13 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.runtime.Topology;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +41,8 @@ class CrossingsTest {
 
     interface Till extends Remote {
         Promise<Long> pay();
+
+        Till itself();
     }
 
     static final class Cashier extends Durable<Void> implements Till {
@@ -47,6 +51,11 @@ class CrossingsTest {
         @Override
         public Promise<Long> pay() {
             return Promise.of(++payments);
+        }
+
+        @Override
+        public Till itself() {
+            return this;
         }
     }
 
@@ -77,7 +86,7 @@ class CrossingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"EAST, EAST, 2", "EAST, WEST, 4", "WEST, EAST, 2", "WEST, WEST, 4", "WEST, SOUTH, 4"})
+    @CsvSource({"EAST, EAST, 2", "EAST, WEST, 4", "WEST, EAST, 2", "WEST, WEST, 2", "WEST, SOUTH, 3"})
     void aCallOnALookupGoesByWayOfTheNamesShard(Region ofVat, Region ofName, int crossings) {
         String name = nameIn(ofName, "till");
         create(name, ofVat);
@@ -85,6 +94,33 @@ class CrossingsTest {
         assertThat(crossingsOf(
                         () -> client.await(client.lookup(name, Till.class).pay())))
                 .isEqualTo(crossings);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"EAST, EAST, 2", "EAST, WEST, 4", "WEST, EAST, 4", "WEST, WEST, 2", "WEST, SOUTH, 4"})
+    void aKeyedPostGoesToItsKeysHostAndItsVatAndBack(Region ofVat, Region ofKey, int crossings) {
+        String name = nameIn(ofVat, "till");
+        create(name, ofVat);
+
+        assertThat(crossingsOf(() -> postWithKey(name, ofKey))).isEqualTo(crossings);
+    }
+
+    @Test
+    void aValueStillWaitsBehindTheReferenceThatAnEarlierCallReturns() {
+        Till till = create("till", Region.WEST);
+
+        assertThat(crossingsOf(() -> {
+                    Promise<Till> earlier = Promise.of(till.itself());
+                    Object paid = client.await(till.pay());
+                    assertThat(earlier.isSettled()).isTrue();
+                    return paid;
+                }))
+                .isEqualTo(4);
+    }
+
+    private Object postWithKey(String vat, Region ofKey) {
+        Posts port = new Posts(client, ofKey.kernel);
+        return world.await(port.send(port.of(nameIn(ofKey, "key" + payments), vat, "pay")));
     }
 
     private Till create(String name, Region region) {

@@ -1,0 +1,45 @@
+# Crossings that callers outside the cluster pay
+
+## The problem
+
+Under `spread`, with regions 40 ms apart, the least time for a call is 80 ms. A Java call took 87. On nine idle nodes of 0.5.0 a call on a lookup took 178 ms to a vat in another region and 172 to one in the caller's.
+A keyed POST took 258 and 220, and a POST with no key 307 and 346.
+
+A **crossing** is one way between regions. A packet between regions carries its own commit, so it is one crossing. A commit that something waits for is two. `CrossingsTest` asserts the count for each way in, and `bench callers` times them.
+
+| Way | Step | Crossings | What needs it |
+|---|---|---|---|
+| Keyed POST | From the web port's session to the key's host | 0 or 1 | A retry from another region must meet the first attempt. |
+| | To the name's shard, and on to the vat | 0 to 2 | One of them, to reach the vat |
+| | From the vat to the session | 0 or 1 | The answer |
+| | The session commits | 2 | Nothing. The outcome must be saved at the key's host, and the session is not that. |
+| POST with no key | A ticket is issued | 2 | The commit is needed, but not the wait for it. |
+| | The ticket is taken | 2 | A copy at another node must find it taken, also after this region is lost. |
+| | To the name's shard, the vat, and back | 2 to 4 | Two of them |
+| A call on a lookup | To the name's shard, the vat, and back | 2 to 4 | Two of them |
+| | The session commits the lookup's reference, and the value waits behind that | 2 | The reference needs it, and the value does not. |
+| `once` | To the vat and back, and the session commits | 2 or 4 | [All of them](previewing-references.md#what-still-waits) |
+
+## The key's host answers
+
+The host used to answer at once with promises of the results. A promise that has been passed on is never [previewed](bugs/preview-outlived-its-sender.md), so the session had to commit the result.
+Now the step that saves the outcome also returns it, as plain data. That is previewed like any plain value, once the host's batch is final. A retry reads the host and never the session, so it gets the same.
+The rows of a key are unchanged, so a key that 0.5.0 saved, or one that is retried across the raise, is the same key.
+
+[An earlier page](cheaper-posts.md#not-built) rejected this, since the way back through the host adds up to 80 ms. It adds at most one crossing, and saves two.
+
+| Other option | Why not |
+|---|---|
+| Preview the vat's own answer | If the vat's kernel is abandoned before the host has the answer, a retry gets `Abandoned` after the first attempt got a value. |
+| Keep a key in its vat's kernel | A second request under the key can name another vat, and must fail with `KeyReused`. Vats also move. |
+| Let every repeat wait in a step too | A call can wait for days, and each retry would leave a step. A repeat of a call under way gets promises, as before. |
+| Ask the old way after any unusual reply | The web port would have to keep each request's body until its outcome. |
+
+A result with references, or of over 4 KiB, still travels as a promise. It now passes the key's host first, which can add one crossing.
+
+## Previews may pass
+
+A client showed a preview only after all earlier events. A web port's session is shared, so under load nearly every preview was behind an event that waited for a commit. Its requests have no order, so its previews now pass.
+
+A Java client's preview passes only if all of that client's other unsettled promises are lookups, and it exports nothing. The earlier events can then only be lookups' answers, which come from other kernels and never had an order with the value.
+A busy client therefore still waits. The kernel could name the earlier events' promises, but that needs a new message. What is previewed has not changed, so [references still wait](bugs/a-previewed-reference-broke.md).
