@@ -127,6 +127,16 @@ public abstract class Durable<S> {
         return CurrentTurn.get().vatName();
     }
 
+    /**
+     * Who asked for this turn, through any calls and steps. A step or a timer has the caller of the turn that saved it, and never that
+     * of whoever settled its promises.
+     *
+     * @throws Caller.Unknown if the turn stems from no known request
+     */
+    protected static Caller caller() {
+        return CurrentTurn.get().caller();
+    }
+
     protected static <T extends @Nullable Object> Deferred<T> newPromise() {
         return CurrentTurn.get().newPromise();
     }

@@ -4,6 +4,7 @@ import dev.vatline.cli.admin.AbandonCommand;
 import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
+import dev.vatline.cli.admin.CallersCommand;
 import dev.vatline.cli.admin.ClusterVersionCommand;
 import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.ExportCommand;
@@ -93,6 +94,7 @@ public final class Main {
             ReplicasCommand.class,
             ClusterVersionCommand.class,
             QuotaCommand.class,
+            CallersCommand.class,
             OverrideCommand.class,
             AbandonCommand.class,
             TokenCommand.class,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Caller;
 import dev.vatline.api.Cursor;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
@@ -16,10 +17,41 @@ import dev.vatline.simulator.World;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** The samples of docs/programming-model.md, word for word. */
 class ModelSamplesTest {
+    interface Approvals extends Remote {
+        Promise<Boolean> approve();
+    }
+
+    static final class FourEyes extends Durable<Void> implements Approvals {
+        private final Set<String> approvers = new TreeSet<>();
+
+        @Override
+        public Promise<Boolean> approve() {
+            Caller caller = caller();
+            if (!caller.isDirect()) {
+                throw new Refusal("only a person can approve");
+            }
+            approvers.add(caller.holder());
+            return Promise.of(approvers.size() >= 2);
+        }
+    }
+
+    @Test
+    void oneHolderWhoApprovesTwiceIsOneApprover() {
+        World world = World.plan().regions("east").start();
+        world.carryCallers();
+        Client client = world.client("east");
+        Approvals payment = client.create("payment", Approvals.class, Blueprint.of(FourEyes.class));
+
+        assertThat(client.await(payment.approve())).isFalse();
+        assertThat(client.await(payment.approve())).isFalse();
+    }
+
     interface Account extends Remote {
         Promise<Long> deposit(long cents);
 

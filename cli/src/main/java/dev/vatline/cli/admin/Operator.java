@@ -62,6 +62,16 @@ final class Operator {
         client().ask(new AdminRequest.Amend(amendment), patience).join().expect(AdminReply.Done.class);
     }
 
+    /** The same, and waits until the nodes have the change. It names those that do not. */
+    void amendEverywhere(MetadataChange amendment) {
+        amend(amendment);
+        List<String> behind = client().awaitMap(AdminClient.ELECTION_PATIENCE).join();
+        if (!behind.isEmpty()) {
+            System.err.println("These nodes have not confirmed the change, and follow it only once they hear of it: "
+                    + String.join(", ", behind));
+        }
+    }
+
     /** As the keepers have it. Unlike a status, this waits for no silent node. */
     ClusterMetadata metadata() {
         return ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class).metadata();

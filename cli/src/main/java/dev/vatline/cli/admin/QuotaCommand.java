@@ -1,7 +1,6 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.cli.bench.Size;
-import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.node.metadata.Labels;
 import dev.vatline.node.metadata.MetadataChange;
@@ -40,14 +39,7 @@ public final class QuotaCommand implements Runnable {
         } else if (bytes != null && bytes == 0) {
             throw new IllegalArgumentException("a quota cannot be zero");
         } else if (vats != null && (removes || bytes != null)) {
-            operator.amend(new MetadataChange.Limit(new Quota(vats, bytes == null ? 0 : bytes)));
-            List<String> behind =
-                    operator.client().awaitMap(AdminClient.ELECTION_PATIENCE).join();
-            if (!behind.isEmpty()) {
-                System.err.println(
-                        "These nodes have not confirmed the change, and follow it only once they hear of it: "
-                                + String.join(", ", behind));
-            }
+            operator.amendEverywhere(new MetadataChange.Limit(new Quota(vats, bytes == null ? 0 : bytes)));
         }
         List<Quota> all = operator.metadata().quotas();
         List<Quota> shown = vats == null ? all : Quota.find(all, vats).stream().toList();

@@ -80,6 +80,14 @@ public interface Topology {
         return Long.MAX_VALUE;
     }
 
+    /** The holders whose requests carry their caller: names, or prefixes that end in {@code *}. */
+    default List<String> callers() {
+        return List.of();
+    }
+
+    /** Asks, without waiting, for every holder to be among the {@link #callers} if none is. */
+    default void askForCallers() {}
+
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {
         record Fixed(int shards, List<String> regions) implements Topology {}

@@ -63,6 +63,9 @@ public sealed interface Act {
      */
     record Trail(long reference) implements OfVat {}
 
+    /** Gives an idempotency key to the {@link Requester} of the turn's later sends. Only the system vat can. */
+    record UseKey(String key) implements OfVat {}
+
     /** Notes beside a reference's label why the reference is broken, or that it is whole. Sends on it are not affected. */
     record NoteBreak(long reference, Outcome.@Nullable Failure failure) implements OfVat {}
 

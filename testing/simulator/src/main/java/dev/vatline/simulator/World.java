@@ -11,6 +11,8 @@ import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.network.Host;
@@ -142,6 +144,14 @@ public final class World {
     /** The same, even if that version lacks a saved record's component or form. A turn that meets one is parked. */
     public ProgramInfo rollBackParking(String program) {
         return administer(desk -> desk.rollBackParking(program, Optional.empty()));
+    }
+
+    /** Has every request carry its caller, for vats on the class path. Deploying a program that asks for one does this by itself. */
+    public void carryCallers() {
+        AdminClient operator = operator(map().node(0).region());
+        var _ = await(operator.ask(new AdminRequest.Amend(new MetadataChange.Callers(List.of("*"), false))))
+                .expect(AdminReply.Done.class);
+        var _ = await(operator.awaitMap(AdminClient.ELECTION_PATIENCE));
     }
 
     /** Creates a service, which a client of this world can then {@linkplain Client#serve serve}. A world posts to no HTTP address. */

@@ -3,6 +3,7 @@ package dev.vatline.kernel.frame;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -16,35 +17,41 @@ public record Context(
         @Nullable Trace trace,
         byte @Nullable [] grant,
         @Nullable Charge charge,
-        @Nullable CallId id) {
+        @Nullable CallId id,
+        @Nullable Requester requester) {
     private static final int TRACED = 1;
     private static final int IDENTIFIED = 2;
+    private static final int REQUESTED = 4;
 
     public Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
-        this(trace, grant, charge, null);
+        this(trace, grant, charge, null, null);
     }
 
     /** For the rest of the chain, whose messages have the next serial numbers. */
     public Context ofRest(@Nullable Trace turn) {
         CallId next = id == null ? null : id.next();
-        return new Context(turn, grant, charge, next);
+        return new Context(turn, grant, charge, next, requester);
     }
 
     void write(Encoder out) {
-        out.tag((trace == null ? 0 : TRACED) | (id == null ? 0 : IDENTIFIED));
+        out.tag((trace == null ? 0 : TRACED) | (id == null ? 0 : IDENTIFIED) | (requester == null ? 0 : REQUESTED));
         if (trace != null) {
             trace.write(out);
         }
         if (id != null) {
             out.number(id.prefix()).name(id.name());
         }
+        if (requester != null) {
+            requester.write(out);
+        }
         out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
 
     static Context read(Decoder in) {
-        int parts = in.below(2 * IDENTIFIED);
+        int parts = in.below(2 * REQUESTED);
         Trace trace = (parts & TRACED) == 0 ? null : Trace.read(in);
         CallId id = (parts & IDENTIFIED) == 0 ? null : new CallId(in.number(), in.name());
-        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id);
+        Requester requester = (parts & REQUESTED) == 0 ? null : Requester.read(in);
+        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester);
     }
 }

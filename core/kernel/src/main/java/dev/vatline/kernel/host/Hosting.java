@@ -137,7 +137,7 @@ public final class Hosting {
                 keys,
                 turns.heapWaits,
                 protocol,
-                surroundings::isKernel);
+                surroundings);
         clients = new Clients(
                 store,
                 sessions,

@@ -2,6 +2,7 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Charge;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class Actor {
     private final byte @Nullable [] grant;
     private final Debt debt = new Debt();
     private @Nullable Charge charge;
+    private @Nullable Requester requester;
     /** Null in nearly every turn. */
     @Nullable
     Trails trails;
@@ -49,6 +51,33 @@ public final class Actor {
 
     public @Nullable Trace trace() {
         return trace;
+    }
+
+    public Actor askedBy(@Nullable Requester source) {
+        requester = source;
+        return this;
+    }
+
+    public @Nullable Requester requester() {
+        return requester;
+    }
+
+    public void useKey(String key) {
+        requester = requester == null ? null : requester.withKey(key);
+    }
+
+    /** A host only passes on what it was asked. A service's turn works for all of its callers, so its calls have none. */
+    @Nullable
+    Requester requesterOfCall() {
+        if (requester == null || isService) {
+            return null;
+        }
+        return isClient() || Names.isHost(object) ? requester : requester.indirect();
+    }
+
+    /** A host's timers call no program, and some last for days. */
+    public @Nullable Requester requesterOfStep(boolean isTimer) {
+        return isService || (isTimer && Names.isHost(object)) ? null : requester;
     }
 
     /** Gathers what it sends on crowded connections. */

@@ -80,7 +80,8 @@ final class LateCharges {
             charge = steps.hasTickets() || charge.owedBytes() > 0 ? charge : charge.of(charge.bytes());
         }
         boolean isEmpty = charge.bytes() == 0 && charge.tab() == Names.NONE;
-        return new Context(context.trace(), context.grant(), isEmpty ? null : charge, context.id());
+        return new Context(
+                context.trace(), context.grant(), isEmpty ? null : charge, context.id(), context.requester());
     }
 
     /** Gives a source back all that it has counted for a call. */

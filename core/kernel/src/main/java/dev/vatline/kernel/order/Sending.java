@@ -304,7 +304,8 @@ public final class Sending {
                 actor.trace(),
                 Names.isHost(through.name) ? actor.grant() : null,
                 charge,
-                callIds.take(messages.size()));
+                callIds.take(messages.size()),
+                actor.requesterOfCall());
     }
 
     /** Makes a promise that has no resolver, for the kernel to settle. */

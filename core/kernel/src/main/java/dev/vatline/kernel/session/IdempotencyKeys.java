@@ -278,8 +278,7 @@ public final class IdempotencyKeys {
                                 message,
                                 new long[] {name},
                                 1,
-                                Act.Await.NEVER),
-                        null);
+                                Act.Await.NEVER));
                 return true;
             }
         }

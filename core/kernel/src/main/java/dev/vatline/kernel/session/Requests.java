@@ -12,6 +12,7 @@ import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.TurnSize;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.HeapWaits;
 import dev.vatline.kernel.vat.Rules;
@@ -19,6 +20,7 @@ import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
@@ -30,7 +32,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
@@ -46,7 +47,7 @@ public final class Requests {
     private final IdempotencyKeys keys;
     private final HeapWaits heapWaits;
     private final Protocol protocol;
-    private final IntPredicate isKernel;
+    private final Surroundings surroundings;
 
     public Observer observer = Observer.NONE;
 
@@ -61,8 +62,8 @@ public final class Requests {
             IdempotencyKeys keys,
             HeapWaits heapWaits,
             Protocol protocol,
-            IntPredicate isKernel) {
-        this.isKernel = isKernel;
+            Surroundings surroundings) {
+        this.surroundings = surroundings;
         this.caps = caps;
         this.vats = vats;
         this.effects = effects;
@@ -127,6 +128,9 @@ public final class Requests {
         }
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
+        if (surroundings.carriesCaller(principal.name())) {
+            actor.askedBy(new Requester(principal.name(), once == null ? null : once.key(), true));
+        }
         Outcome.Failure breach = Rules.check(caps, actor, rights, request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {
             long bytes = TurnSize.weigh(protocol, session.id, request.acts(), Outcome.Data.NOTHING, caps.nodeBytes());
@@ -327,7 +331,7 @@ public final class Requests {
 
         @Override
         public boolean mayCallHost(int kernel) {
-            return kernel == session.maker || isKernel.test(kernel);
+            return kernel == session.maker || surroundings.isKernel(kernel);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -46,6 +47,11 @@ public interface Delivery {
 
     /** The id that the message's sender saved with it. Null for a step, an operator's retry, or a call from cluster version 4. */
     default @Nullable CallId callId() {
+        return null;
+    }
+
+    /** The client's request that the turn stems from, if that is known. */
+    default @Nullable Requester requester() {
         return null;
     }
 

@@ -96,4 +96,9 @@ public interface Surroundings {
     default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;
     }
+
+    /** Whether the calls that stem from a holder's requests say so. None do before cluster version 6. */
+    default boolean carriesCaller(String holder) {
+        return false;
+    }
 }

@@ -12,6 +12,7 @@ import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class Continuation {
     private static final int HAS_MOVED = 4;
     private static final int SHARES_HOLD = 8;
     private static final int IS_CANCELLED = 16;
+    private static final int HAS_REQUESTER = 32;
 
     public final long object;
     public Value message;
@@ -35,6 +37,9 @@ public final class Continuation {
 
     public long deadlineMillis;
     final @Nullable Trace trace;
+
+    @Nullable
+    Requester requester;
 
     /** Whether it is really a call, kept because it failed and may be retried. */
     public final boolean isCall;
@@ -84,6 +89,11 @@ public final class Continuation {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
     }
 
+    Continuation askedBy(@Nullable Requester source) {
+        requester = source;
+        return this;
+    }
+
     Entry impliedEntry() {
         long mentions = 1;
         for (long name : message.references()) {
@@ -105,7 +115,14 @@ public final class Continuation {
     /** The call that it keeps, which nobody is waiting for. */
     public Call asCall() {
         Steps steps = chain != null ? chain : Steps.of(List.of(new Parcel(message, List.of())));
-        return new Call(object, Via.NONE, null, Lineage.NONE, steps, Reply.NONE, new Context(trace, null, null));
+        return new Call(
+                object,
+                Via.NONE,
+                null,
+                Lineage.NONE,
+                steps,
+                Reply.NONE,
+                new Context(trace, null, null, null, requester));
     }
 
     /** The messages of its chain after the first. */
@@ -122,10 +139,14 @@ public final class Continuation {
                         | (impliesEntry ? IMPLIES_ENTRY : 0)
                         | (hasMoved ? HAS_MOVED : 0)
                         | (sharesHold ? SHARES_HOLD : 0)
-                        | (isCancelled ? IS_CANCELLED : 0))
+                        | (isCancelled ? IS_CANCELLED : 0)
+                        | (requester == null ? 0 : HAS_REQUESTER))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
+        if (requester != null) {
+            requester.write(out);
+        }
         out.optional(chain, Steps::write);
         if (chain != null) {
             out.optional(callId, (id, to) -> to.id(id));
@@ -138,7 +159,7 @@ public final class Continuation {
         long[] promises = in.names();
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
-        int flags = in.below(2 * IS_CANCELLED);
+        int flags = in.below(2 * HAS_REQUESTER);
         Continuation continuation =
                 new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
@@ -148,6 +169,7 @@ public final class Continuation {
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();
+        continuation.requester = (flags & HAS_REQUESTER) == 0 ? null : Requester.read(in);
         if (in.flag()) {
             continuation.chain = Steps.read(in);
             continuation.message = continuation.chain.first().value();

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
@@ -20,6 +21,7 @@ import dev.vatline.kernel.store.StepCounts;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.Arrays;
@@ -68,13 +70,23 @@ public final class Continuations {
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
     }
 
-    public void add(long vat, Act.Await await, @Nullable Trace trace) {
+    public void add(Actor actor, Act.Await await) {
+        add(actor.vat(), await, actor.trace(), actor.requesterOfStep(await.promises().length == 0));
+    }
+
+    /** For a step of the kernel's own. */
+    public void add(long vat, Act.Await await) {
+        add(vat, await, null, null);
+    }
+
+    private void add(long vat, Act.Await await, @Nullable Trace trace, @Nullable Requester requester) {
         long[] listed = await.promises();
         long[] promises =
                 listed.length < 2 ? listed : Arrays.stream(listed).distinct().toArray();
         long deadlineMillis = Math.max(0, await.deadlineMillis());
-        Continuation continuation =
-                new Continuation(await.object(), await.message(), promises, deadlineMillis, trace, false);
+        Continuation continuation = new Continuation(
+                        await.object(), await.message(), promises, deadlineMillis, trace, false)
+                .askedBy(requester);
         continuation.impliesEntry = Uses.mayImplyEntry(await) && clists.peek(vat, listed[0]) == null;
         keep(vat, await.id(), continuation);
         if (continuation.impliesEntry) {
@@ -98,11 +110,13 @@ public final class Continuations {
         }
     }
 
-    public void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
+    public void add(Actor actor, Act.AwaitCut await) {
+        long vat = actor.vat();
         boolean isBroken = sending.isBroken(vat, await.reference());
         long[] watched = isBroken ? Value.EMPTY.references() : new long[] {await.reference()};
-        Continuation continuation =
-                new Continuation(await.object(), await.message(), watched, Act.Await.NEVER, trace, false);
+        Continuation continuation = new Continuation(
+                        await.object(), await.message(), watched, Act.Await.NEVER, actor.trace(), false)
+                .askedBy(actor.requesterOfStep(false));
         keep(vat, await.id(), continuation);
         if (isBroken) {
             vats.notice(vat, await.id());

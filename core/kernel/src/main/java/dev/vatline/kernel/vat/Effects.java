@@ -79,7 +79,7 @@ public record Effects(
         List<Act> messages = new ArrayList<>(acts.size());
         for (Act act : acts) {
             switch (act) {
-                case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _ -> messages.add(act);
+                case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _, Act.UseKey _ -> messages.add(act);
                 case Act.Trail(long reference) -> {
                     actor.trails().expect(reference);
                     messages.add(act);
@@ -150,6 +150,7 @@ public record Effects(
             case Act.AwaitRoom(long reference, long promise) -> protocol.sending.awaitRoom(actor, reference, promise);
             case Act.Renew(long reference) -> protocol.sending.renew(actor.vat(), reference);
             case Act.Trail _ -> actor.trails().beginOne();
+            case Act.UseKey(String key) -> actor.useKey(key);
             default -> throw new IllegalArgumentException(act + " has no place among sends");
         }
     }
@@ -182,7 +183,7 @@ public record Effects(
         switch (act) {
             case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
             case Act.Put put -> heap.put(actor.vat(), put.object(), put.key(), put.row());
-            case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
+            case Act.Await await -> continuations.add(actor, await);
             case Act.Cancel(long id) -> {
                 // If the step was parked, its retry finds nothing to run, and lets the rest go on.
                 if (continuations.cancel(actor.vat(), id)) {
@@ -202,8 +203,8 @@ public record Effects(
                     vats.end(export.vat());
                 }
             }
-            case Act.AwaitCut await -> continuations.add(actor.vat(), await, actor.trace());
-            case Act.MakeVat _, Act.Renew _, Act.Trail _ -> {}
+            case Act.AwaitCut await -> continuations.add(actor, await);
+            case Act.MakeVat _, Act.Renew _, Act.Trail _, Act.UseKey _ -> {}
         }
     }
 

@@ -256,8 +256,9 @@ public final class Failures implements FailureList {
             return false;
         }
         boolean isChain = call.steps().rest() != null;
-        Continuation kept =
-                Continuation.toRetry(call.target(), call.steps().first().value(), trace, true);
+        Continuation kept = Continuation.toRetry(
+                        call.target(), call.steps().first().value(), trace, true)
+                .askedBy(call.context().requester());
         if (isChain) {
             replies.credit(call.context().charge());
         }

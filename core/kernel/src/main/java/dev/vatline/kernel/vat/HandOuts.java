@@ -112,7 +112,7 @@ public record HandOuts(Store store, Caps caps, Continuations continuations, Prot
                         Arrays.copyOfRange(names, from, Math.min(from + 2 * LOT, names.length)));
                 long id = store.fresh(Names.Kind.RECORD);
                 continuations.add(
-                        vat, new Act.Await(id, Names.NONE, lot, Value.EMPTY.references(), 0, Act.Await.NEVER), null);
+                        vat, new Act.Await(id, Names.NONE, lot, Value.EMPTY.references(), 0, Act.Await.NEVER));
             }
         }
 

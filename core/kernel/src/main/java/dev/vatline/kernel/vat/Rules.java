@@ -173,6 +173,7 @@ public final class Rules {
                 use(object);
             }
             case Act.Cancel _ -> {}
+            case Act.UseKey _ -> require(Names.isHost(actor.object()), "cannot name keys", actor.object());
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());
                 make(make.root(), Names.Kind.OBJECT);

@@ -101,6 +101,7 @@ final class Uses {
                     Act.MakeVat _,
                     Act.EndVat _,
                     Act.Locate _,
+                    Act.UseKey _,
                     Act.MoveVat _,
                     Act.RetryParked _,
                     Act.OpenSession _,

@@ -250,4 +250,9 @@ interface Calls {
 
         Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar);
     }
+
+    interface OfCallerSwitch {
+        /** At every kernel. It answers once that kernel's requests carry their callers. From cluster version 6 on. */
+        Promise<Void> awaitCallers();
+    }
 }

@@ -23,6 +23,7 @@ interface Host
                 Calls.OfShownReferences,
                 Calls.OfTickets,
                 Calls.OfReleases,
+                Calls.OfCallerSwitch,
                 Calls.OfRegistry,
                 Calls.OfStoredVersions,
                 Calls.OfRelisting {}

@@ -19,6 +19,7 @@ interface HostSteps
                 Steps.OfLoading,
                 Steps.OfSchemaHistory,
                 Steps.OfReleases,
+                Steps.OfCallerSwitch,
                 Steps.OfRegistry,
                 Steps.OfStoredVersions,
                 Steps.OfRelisting {}

@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Unanswered;
+import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.ComponentHistory;
 import dev.vatline.runtime.program.LoadedProgram;
@@ -126,6 +127,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public long quotaBytes(String vat, int kernel) {
         return topology.quotaBytes(vat, kernel);
+    }
+
+    @Override
+    public boolean carriesCaller(String holder) {
+        return Grant.matches(topology.callers(), holder);
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.FrontDesk.Keyed;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
@@ -84,10 +85,12 @@ public record KeyedCalls(
 
     @Override
     public Promise<Keyed> callVatUnlessKnown(Key key, String fingerprint, String vat, List<Packed> messages) {
-        return unlessKnown(
-                key,
-                fingerprint,
-                () -> call(key, fingerprint, hosts.shardOf(vat).find(vat, Reach.UNLIMITED), messages));
+        return unlessKnown(key, fingerprint, () -> {
+            if (hosts.scope().delivery().requester() != null) {
+                hosts.scope().add(new Act.UseKey(key.key), 0);
+            }
+            return call(key, fingerprint, hosts.shardOf(vat).find(vat, Reach.UNLIMITED), messages);
+        });
     }
 
     @Override

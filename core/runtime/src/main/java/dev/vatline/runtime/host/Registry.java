@@ -98,6 +98,7 @@ record Registry(
             String name, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> given) {
         DeployOptions options = given.orElse(DeployOptions.NONE);
         Optional<Schema> schema = check(name, jar, intent, options);
+        new CallerSwitch(hosts).requireOn(jar);
         String digest = Jar.digest(jar);
         noteJudged(name, Set.of(digest));
         Registration before = programs.get(name);
@@ -123,6 +124,9 @@ record Registry(
     @Override
     public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
         check(program, jar, intent, options.orElse(DeployOptions.NONE));
+        if (hosts.topology().clusterVersion() < Versions.V6) {
+            new CallerSwitch(hosts).requireOn(jar);
+        }
         return Promise.done();
     }
 

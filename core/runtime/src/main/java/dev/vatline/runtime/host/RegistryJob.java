@@ -18,6 +18,7 @@ record RegistryJob(
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Registry.class, RegistryJob::registry),
             new Parts.Maker<>(Releases.class, RegistryJob::releases),
+            new Parts.Maker<>(CallerSwitch.class, parts -> new CallerSwitch(parts.hosts)),
             new Parts.Maker<>(SchemaHistory.class, RegistryJob::past),
             new Parts.Maker<>(StoredVersions.class, RegistryJob::versions));
 

@@ -9,6 +9,7 @@ import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Has the requests about a program wait until their jars are loaded, and then gives them to the {@link Registry} in order. */
 record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hosts)
@@ -17,8 +18,11 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     public Promise<ProgramInfo> release(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> options) {
         byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
-        Promise<ProgramInfo> released =
-                whenReady(program, stored, steps -> steps.releaseNow(program, stored, intent, reach, options));
+        Promise<ProgramInfo> released = whenReady(
+                program,
+                stored,
+                new CallerSwitch(hosts).before(stored),
+                steps -> steps.releaseNow(program, stored, intent, reach, options));
         return options.orElse(DeployOptions.NONE).adopts()
                 ? hosts.after(released).adoptReleased(released)
                 : released;
@@ -27,7 +31,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     @Override
     public Promise<Void> checkRelease(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
         byte[] stored = toStore(program, jar, options.orElse(DeployOptions.NONE));
-        return whenReady(program, stored, steps -> steps.checkReleaseNow(program, stored, intent, options));
+        return whenReady(program, stored, List.of(), steps -> steps.checkReleaseNow(program, stored, intent, options));
     }
 
     @Override
@@ -97,9 +101,13 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     }
 
     /** Saves a step that runs once a jar can be checked. */
-    private <T> T whenReady(String program, byte[] jar, Function<HostSteps, T> step) {
+    private <T> T whenReady(String program, byte[] jar, List<Promise<Void>> others, Function<HostSteps, T> step) {
         loading.cache().checkAhead(jar);
         return loading.whenLoaded(
-                program, registry.jarsOfRelease(program, jar), registry.past().complete(program), step);
+                program,
+                registry.jarsOfRelease(program, jar),
+                Stream.concat(registry.past().complete(program).stream(), others.stream())
+                        .toList(),
+                step);
     }
 }

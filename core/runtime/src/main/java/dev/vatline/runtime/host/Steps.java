@@ -195,4 +195,12 @@ interface Steps {
 
         Promise<List<String>> changesEnded();
     }
+
+    interface OfCallerSwitch {
+        Promise<Void> switchCallersOn(int looksLeft);
+
+        Promise<Void> lookForCallers(int looksLeft);
+
+        Promise<Void> callersHeard();
+    }
 }

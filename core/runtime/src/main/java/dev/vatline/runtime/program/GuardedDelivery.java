@@ -7,6 +7,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -271,5 +272,10 @@ public final class GuardedDelivery implements Delivery {
         } else if (failure instanceof RuntimeException error) {
             throw error;
         }
+    }
+
+    @Override
+    public @Nullable Requester requester() {
+        return kernel.requester();
     }
 }

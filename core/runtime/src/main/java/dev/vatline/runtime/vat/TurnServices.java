@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.api.Caller;
 import dev.vatline.api.Cursor;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
@@ -15,11 +16,13 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Requester;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -58,6 +61,15 @@ final class TurnServices extends CurrentTurn {
     @Override
     public UUID globalId() {
         return Uuids.of(delivery.idPrefix(), uniqueId());
+    }
+
+    @Override
+    public Caller caller() {
+        Requester requester = delivery.requester();
+        if (requester == null) {
+            throw new Caller.Unknown();
+        }
+        return new Caller(requester.holder(), Optional.ofNullable(requester.key()), requester.isDirect());
     }
 
     @Override

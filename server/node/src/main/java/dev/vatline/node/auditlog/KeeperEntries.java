@@ -187,6 +187,7 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                         vouched.filter(words -> !words.isEmpty())
                                 .map(words -> "vouching for " + words)
                                 .orElse(""));
+            case MetadataChange.Callers it -> List.of("callers", Labels.printable(String.join(", ", it.holders())), "");
             case MetadataChange.Revoke(String name) -> List.of("token revoke", name, "");
         };
     }

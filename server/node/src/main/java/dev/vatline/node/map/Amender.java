@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.metadata.ClusterMetadata;
@@ -27,6 +28,8 @@ import java.util.stream.Collectors;
 final class Amender {
     static final int MAX_NODES = 1 << 15;
     private static final int MAX_QUOTAS = 1000;
+    private static final int MAX_CALLERS = 100;
+    private static final String NAME_OR_PREFIX = "[^*\\p{Cc}]{1,200}\\*?|\\*";
 
     /** Says why an amendment would be unsafe, or makes no sense. */
     static final class Objection extends Exception {
@@ -75,6 +78,7 @@ final class Amender {
             }
             case MetadataChange.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case MetadataChange.Place(Placement placement) -> amender.place(placement);
+            case MetadataChange.Callers callers -> amender.carry(callers);
             case MetadataChange.Limit(Quota quota) -> amender.limit(quota);
             case MetadataChange.Raise raise -> {
                 amender.draft.clusterVersion = Math.max(metadata.clusterVersion(), raise.version());
@@ -351,8 +355,19 @@ final class Amender {
         }
     }
 
+    private void carry(MetadataChange.Callers callers) throws Objection {
+        if (draft.clusterVersion < Versions.V6) {
+            throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
+        } else if (callers.holders().size() > MAX_CALLERS
+                || !callers.holders().stream().allMatch(holder -> holder.matches(NAME_OR_PREFIX))) {
+            throw new Objection("give up to %d holders' names, or prefixes that end in *".formatted(MAX_CALLERS));
+        } else if (draft.callers.isEmpty() || !callers.isOnlyIfNone()) {
+            draft.callers = callers.holders();
+        }
+    }
+
     private void limit(Quota quota) throws Objection {
-        if (!quota.vats().matches("[^*\\p{Cc}]{1,200}\\*?|\\*")) {
+        if (!quota.vats().matches(NAME_OR_PREFIX)) {
             throw new Objection("a quota is for a vat's name, or for a prefix that ends in *");
         }
         draft.quotas.removeIf(old -> old.vats().equals(quota.vats()));

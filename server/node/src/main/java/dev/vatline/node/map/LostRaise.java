@@ -8,7 +8,7 @@ import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.platform.Loop;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,7 +29,7 @@ final class LostRaise {
 
     private final SavedFile file;
     private final Self self;
-    private final SortedSet<String> unclearNames = new TreeSet<>();
+    private final NavigableSet<String> unclearNames = new TreeSet<>();
     private int version;
     private boolean isSaving;
     private long askMillis = Long.MIN_VALUE;

@@ -131,6 +131,7 @@ public final class MapLeader {
     public static Rows.Row restoredRow(ClusterMetadata founding, ClusterMetadata old) {
         MetadataDraft draft = new MetadataDraft(founding);
         draft.pastRights = old.holders().rights();
+        draft.callers = old.callers();
         draft.unclearNames.addAll(old.unclearNames());
         draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
         return new Rows.Row(ClusterMetadata.rowKey(), draft.finish().encode());
@@ -320,6 +321,7 @@ public final class MapLeader {
                     MetadataChange.Accept _ -> roll.isComplete(latest.map());
             case MetadataChange.Add _,
                     MetadataChange.Limit _,
+                    MetadataChange.Callers _,
                     MetadataChange.Expel _,
                     MetadataChange.Raise _,
                     MetadataChange.Zone _,

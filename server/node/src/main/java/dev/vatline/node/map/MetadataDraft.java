@@ -12,8 +12,8 @@ import dev.vatline.platform.wire.Replaced;
 import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -31,7 +31,8 @@ final class MetadataDraft {
     final List<Token> tokens;
     List<Grant> pastRights;
     final List<Quota> quotas;
-    final SortedSet<String> unclearNames;
+    final NavigableSet<String> unclearNames;
+    List<String> callers;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
 
@@ -49,6 +50,7 @@ final class MetadataDraft {
         pastRights = base.pastRights();
         quotas = new ArrayList<>(base.quotas());
         unclearNames = new TreeSet<>(base.unclearNames());
+        callers = base.callers();
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
@@ -100,6 +102,7 @@ final class MetadataDraft {
                 && tokens.equals(base.tokens())
                 && pastRights.equals(base.pastRights())
                 && quotas.equals(base.quotas())
+                && callers.equals(base.callers())
                 && List.copyOf(unclearNames).equals(base.unclearNames())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
@@ -122,6 +125,7 @@ final class MetadataDraft {
                 pastRights,
                 clusterVersion,
                 quotas,
-                List.copyOf(unclearNames));
+                List.copyOf(unclearNames),
+                callers);
     }
 }

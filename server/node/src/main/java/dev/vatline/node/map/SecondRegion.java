@@ -96,6 +96,7 @@ final class SecondRegion {
                     MetadataChange.Retire _,
                     MetadataChange.Keep _,
                     MetadataChange.Limit _,
+                    MetadataChange.Callers _,
                     MetadataChange.Raise _,
                     MetadataChange.Found _,
                     MetadataChange.Rekey _,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param pastRights for each holder, those of its tokens that are gone
  * @param clusterVersion see {@link ClusterVersion}
  * @param unclearNames records' components whose meaning an earlier release let a migration change. The raise to version 6 finds them.
+ * @param callers the holders whose requests tell programs their caller: names, or prefixes that end in {@code *}
  */
 public record ClusterMetadata(
         long fingerprint,
@@ -44,7 +45,8 @@ public record ClusterMetadata(
         List<Grant> pastRights,
         int clusterVersion,
         List<Quota> quotas,
-        List<String> unclearNames) {
+        List<String> unclearNames,
+        List<String> callers) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -64,6 +66,7 @@ public record ClusterMetadata(
         pastRights = List.copyOf(pastRights);
         quotas = List.copyOf(quotas);
         unclearNames = List.copyOf(unclearNames);
+        callers = List.copyOf(callers);
     }
 
     /** One that nobody has amended. It has the oldest version, since a node with an empty folder starts from it in any cluster. */
@@ -87,6 +90,7 @@ public record ClusterMetadata(
                 List.of(),
                 Versions.OF_RELEASE.oldest(),
                 List.of(),
+                List.of(),
                 List.of());
     }
 
@@ -107,7 +111,8 @@ public record ClusterMetadata(
                 pastRights,
                 clusterVersion,
                 quotas,
-                unclearNames);
+                unclearNames,
+                callers);
     }
 
     public ClusterMetadata withFingerprint(long other) {
@@ -123,7 +128,8 @@ public record ClusterMetadata(
                 pastRights,
                 clusterVersion,
                 quotas,
-                unclearNames);
+                unclearNames,
+                callers);
     }
 
     public ClusterMetadata withClusterVersion(int other) {
@@ -139,7 +145,8 @@ public record ClusterMetadata(
                 pastRights,
                 other,
                 quotas,
-                unclearNames);
+                unclearNames,
+                callers);
     }
 
     public ClusterMetadata withVersion(long version) {
@@ -162,7 +169,8 @@ public record ClusterMetadata(
                 pastRights,
                 clusterVersion,
                 quotas,
-                unclearNames);
+                unclearNames,
+                callers);
     }
 
     /** Whether it may have gone on without versions that were lost. */
@@ -301,8 +309,8 @@ public record ClusterMetadata(
         out.list(changes, AuditEntries::write);
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
         out.list(quotas, Quota::write);
-        if (!unclearNames.isEmpty()) {
-            out.list(unclearNames, (name, to) -> to.text(name));
+        if (!unclearNames.isEmpty() || !callers.isEmpty()) {
+            out.list(unclearNames, (name, to) -> to.text(name)).list(callers, (holder, to) -> to.text(holder));
         }
         return out.finish();
     }
@@ -331,6 +339,7 @@ public record ClusterMetadata(
                     in.list(from -> Grant.decode(from.bytes())),
                     Math.max(clusterVersion, Versions.V5),
                     in.list(Quota::read),
+                    in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of());
         });
         int nodes = metadata.map.nodes().size();

@@ -96,6 +96,9 @@ public sealed interface MetadataChange {
 
     record Revoke(String name) implements MetadataChange {}
 
+    /** Sets {@link ClusterMetadata#callers}. It needs version 6. */
+    record Callers(List<String> holders, boolean isOnlyIfNone) implements MetadataChange {}
+
     /** Sets a quota, or removes it if its size is zero. */
     record Limit(Quota quota) implements MetadataChange {}
 }

@@ -44,6 +44,7 @@ public final class Self implements Topology {
     private volatile List<Denial> denials = List.of();
     private volatile LongSupplier clock = () -> 0;
     private volatile IntToLongFunction defaultQuota = _ -> Long.MAX_VALUE;
+    private volatile Runnable callersRequest = () -> {};
     private volatile boolean areAllKeepersUp;
     private volatile long keepersEra;
     private volatile String configuredRegion = "";
@@ -313,6 +314,20 @@ public final class Self implements Topology {
     @Override
     public long quotaBytes(String vat, int kernel) {
         return Quota.find(metadata().quotas(), vat).map(Quota::bytes).orElseGet(() -> defaultQuota.applyAsLong(kernel));
+    }
+
+    @Override
+    public List<String> callers() {
+        return metadata().callers();
+    }
+
+    @Override
+    public void askForCallers() {
+        callersRequest.run();
+    }
+
+    public void setCallersRequest(Runnable request) {
+        callersRequest = request;
     }
 
     /** Says what a vat that has no quota may save, given its kernel. */

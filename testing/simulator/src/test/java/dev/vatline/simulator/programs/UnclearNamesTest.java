@@ -25,16 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Old promises hold euros and cents under one name. A vouch at an upgrade stands for a release that asked for none. */
 class UnclearNamesTest {
-    private static final String SOURCE = """
-            package app; import dev.vatline.api.*; import java.util.*;
-            interface Quotes extends Remote { Promise<Money> make(); Promise<Void> keep(Quotes self); Promise<List<Promise<Money>>> kept(); }
-            class Vat extends Durable<Void> implements Quotes {
-              List<Promise<Money>> quotes = new ArrayList<>();
-              public Promise<Money> make() { return Promise.of(new Money(5)); }
-              public Promise<Void> keep(Quotes self) { quotes.add(self.make()); return Promise.of(null); }
-              public Promise<List<Promise<Money>>> kept() { return Promise.of(quotes); }
-            }
-            record Money(long %s) { %s }""";
     private static final String FROM_EUROS = """
             record Old(long amount) {}
             @Migration(from = 1) static Money of(Old old) { return new Money(old.amount() * 100); }""";
@@ -104,7 +94,17 @@ class UnclearNamesTest {
     }
 
     private void keepAfter(String program, Intent intent, String component, String migrations, String... vouches) {
-        byte[] jar = SourceJars.compile(SOURCE.formatted(component, migrations), folder);
+        String source = """
+            package app; import dev.vatline.api.*; import java.util.*;
+            interface Quotes extends Remote { Promise<Money> make(); Promise<Void> keep(Quotes self); Promise<List<Promise<Money>>> kept(); }
+            class Vat extends Durable<Void> implements Quotes {
+              List<Promise<Money>> quotes = new ArrayList<>();
+              public Promise<Money> make() { return Promise.of(new Money(5)); }
+              public Promise<Void> keep(Quotes self) { quotes.add(self.make()); return Promise.of(null); }
+              public Promise<List<Promise<Money>>> kept() { return Promise.of(quotes); }
+            }
+            record Money(long %s) { %s }""".formatted(component, migrations);
+        byte[] jar = SourceJars.compile(source, folder);
         client.await(client.frontDesk()
                 .deployWith(program, jar, intent, Optional.empty(), DeployOptions.NONE.vouching(List.of(vouches))));
         Quotes quotes = intent == Intent.DEPLOY
