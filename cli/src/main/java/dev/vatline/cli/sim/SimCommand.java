@@ -51,6 +51,12 @@ public final class SimCommand implements Callable<Integer> {
             description = "Give every cluster three regions, with a replica of each kernel in each.")
     private boolean spread;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "6",
+            description = "Give every cluster six replicas, from the start or under faults. Otherwise the seed picks 1 or 3.")
+    private @Nullable Integer replicas;
+
     @Option(names = "--gathered", description = "As --spread, with most vats in one region, where they run ahead.")
     private boolean gathered;
 
@@ -96,6 +102,11 @@ public final class SimCommand implements Callable<Integer> {
                 "--spread, --gathered and --abandon choose their own number of nodes");
         Usage.require(
                 spec, !clocks || !(spread || gathered || abandon || nodes != null), "--clocks chooses its own cluster");
+        Usage.require(spec, replicas == null || replicas == 6, "--replicas must be 6: without it, the seed picks 1 or 3");
+        Usage.require(
+                spec,
+                replicas == null || !(spread || gathered || abandon || clocks || nodes != null),
+                "--replicas chooses its own cluster");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -111,6 +122,7 @@ public final class SimCommand implements Callable<Integer> {
                             + (gathered
                                     ? " --gathered"
                                     : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
+                            + (replicas == null ? "" : " --replicas " + replicas)
                             + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : "")
                             + (services ? " --services" : ""),
@@ -141,15 +153,22 @@ public final class SimCommand implements Callable<Integer> {
         if (abandon) {
             return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
         }
-        Setting setting = gathered
-                ? Setting.gathered(ofSeed)
-                : spread
-                        ? Setting.spread(ofSeed)
-                        : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
+        Setting setting = cluster(ofSeed);
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
                 ? setting.withServices()
                 : setting;
         return moves ? setting.withMoves() : setting;
+    }
+
+    private Setting cluster(long ofSeed) {
+        if (replicas != null) {
+            return Setting.withSixReplicas(ofSeed);
+        } else if (gathered) {
+            return Setting.gathered(ofSeed);
+        } else if (spread) {
+            return Setting.spread(ofSeed);
+        }
+        return Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
     }
 
     private void showProgress(Tally tally) {

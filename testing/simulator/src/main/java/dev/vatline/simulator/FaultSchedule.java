@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import java.util.stream.Stream;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.metadata.ClusterMetadata;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
- * to survive: synced data is lost only where there are three replicas, and only one replica's until that has caught up.
+ * to survive: synced data is lost only where there are replicas to spare: one of three, or two of six, until those have caught up.
  */
 public final class FaultSchedule {
     public static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
@@ -135,7 +136,7 @@ public final class FaultSchedule {
         commitChecks = real;
     }
 
-    /** Now and then starts a {@link Twin} of a node, which counts as that node's one bad disk. It needs three replicas. */
+    /** Now and then starts a {@link Twin} of a node, which counts as that node's one bad disk. It needs several replicas. */
     public void startTwins() {
         unlessStopped(upTo(LONGEST_TWIN_GAP), () -> {
             SimulatedNode node = pick(world.nodes());
@@ -274,14 +275,26 @@ public final class FaultSchedule {
     private void destroy(SimulatedNode node) {
         String region = node.host().region();
         boolean isRegion = isSurvivable(region) && random.nextBoolean();
-        List<SimulatedNode> victims = isRegion ? List.copyOf(world.nodesIn(region)) : List.of(node);
+        List<SimulatedNode> victims = isRegion
+                ? List.copyOf(world.nodesIn(region))
+                : areAllSix() ? Stream.of(node, pick(world.nodes())).distinct().toList() : List.of(node);
         victims.forEach(victim -> damage(victim, SimulatedNode::destroy));
         damaged = victims;
     }
 
-    /** Whether no group has two replicas in a region, as one has there while it moves. */
+    /** Whether every group has six whole replicas, and so may lose any two. */
+    private boolean areAllSix() {
+        return world.nodes().stream()
+                .allMatch(node -> node.hasCaughtUp()
+                        && node.metadata().seats().stream()
+                                .allMatch(seat -> seat.replicas().size() == 6 && seat.leaving().isEmpty()));
+    }
+
+    /** Whether a region has just a third of each group's replicas. It has more of one that moves there, and may of one that grows. */
     private boolean isSurvivable(String region) {
         return world.nodes().stream().allMatch(SimulatedNode::isUp)
+                && (world.nodes().stream().allMatch(node -> node.metadata().keepers().holders().size() < 6)
+                        || world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp))
                 && world.nodes().stream()
                         .map(SimulatedNode::metadata)
                         .allMatch(metadata -> metadata.seats().stream()
@@ -291,7 +304,7 @@ public final class FaultSchedule {
                                                         .region()
                                                         .equals(region))
                                                 .count()
-                                        == 1));
+                                        == seat.replicas().size() / 3));
     }
 
     private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {

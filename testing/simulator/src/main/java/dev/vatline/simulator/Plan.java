@@ -81,7 +81,7 @@ public final class Plan {
         return this;
     }
 
-    /** One or three. */
+    /** One, three or six. Six that are spread need two nodes in each of three regions, and otherwise six nodes in a region. */
     public Plan replicas(int count) {
         replicas = count;
         return this;
@@ -114,7 +114,7 @@ public final class Plan {
         return isFoundedByInit || backup != null;
     }
 
-    /** Puts each replica of a kernel in a different region. */
+    /** Puts a third of each kernel's replicas in each of three regions. */
     public Plan spreadReplicas() {
         placement = Placement.SPREAD;
         return this;

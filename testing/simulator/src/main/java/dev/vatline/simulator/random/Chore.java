@@ -40,5 +40,7 @@ public enum Chore {
     /** Runs {@link KeyedPosts} beside the programs. */
     POST_WITH_KEYS,
     /** Raises the version of a cluster that began at the oldest one of this release. */
-    RAISE
+    RAISE,
+    /** Gives a cluster with three replicas six. */
+    GROW_TO_SIX
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import java.util.Collections;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
@@ -167,9 +168,10 @@ final class Operator {
         for (int stop = 0; has(Chore.STOP) && stop < STOPS; stop++) {
             soon(() -> stop(anyFounder()));
         }
-        if (setting.growsReplicas()) {
-            Placement placement = setting.nodesPerRegion() >= 3 ? Placement.REGION : Placement.SPREAD;
-            soon(() -> amend(new MetadataChange.Replicate(3, Optional.of(placement))));
+        int replicas = setting.finalReplicas();
+        if (replicas > setting.replicas()) {
+            Placement placement = setting.nodesPerRegion() >= replicas ? Placement.REGION : Placement.SPREAD;
+            soon(() -> amend(new MetadataChange.Replicate(replicas, Optional.of(placement))));
             growth = unfinished.removeLast();
         }
     }
@@ -227,8 +229,8 @@ final class Operator {
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
         awaitHealth();
-        if (setting.growsReplicas()) {
-            awaitThreeReplicas();
+        if (setting.finalReplicas() > setting.replicas()) {
+            awaitGrowth();
         }
         if (has(Chore.RAISE)) {
             awaitMigration();
@@ -254,6 +256,10 @@ final class Operator {
             restartBesideADeadNode();
             awaitHealth();
             restartJustAfterADeath();
+            awaitHealth();
+        }
+        if (setting.finalReplicas() == 6 && dice.nextBoolean()) {
+            cutPowerAndLeaveTwoDead();
             awaitHealth();
         }
     }
@@ -323,7 +329,7 @@ final class Operator {
         for (int restart = 0; restart < STOPS; restart++) {
             world.run(Duration.ofMillis(dice.nextInt(700)));
             restart(living.get(dice.nextInt(living.size())));
-            awaitEveryGroup(dead);
+            awaitEveryGroup(List.of(dead));
         }
         dead.restart();
     }
@@ -350,8 +356,25 @@ final class Operator {
                 world.await(admin().ask(losslessOverride(world, replica.group())));
             }
         }
-        awaitEveryGroup(dead);
+        awaitEveryGroup(List.of(dead));
         dead.restart();
+    }
+
+    /** Six replicas need no operator for that, even if a third node comes back on an old disk. */
+    private void cutPowerAndLeaveTwoDead() {
+        List<SimulatedNode> living = nodesWithReplicas();
+        Collections.shuffle(living, dice);
+        SimulatedNode forgetful = living.get(2);
+        world.run(CALMING);
+        var old = forgetful.saveDisk();
+        world.run(Duration.ofMillis(dice.nextInt(2000)));
+        living.forEach(SimulatedNode::losePower);
+        if (dice.nextBoolean()) {
+            forgetful.restoreDisk(old);
+        }
+        living.stream().skip(2).forEach(SimulatedNode::restart);
+        awaitEveryGroup(living.subList(0, 2));
+        living.stream().limit(2).forEach(SimulatedNode::restart);
     }
 
     /** It accepts no loss, and vouches only for the empty replicas of a group that is moving. Any other must go on without that. */
@@ -386,7 +409,7 @@ final class Operator {
         node.restart();
     }
 
-    private void awaitEveryGroup(SimulatedNode dead) {
+    private void awaitEveryGroup(List<SimulatedNode> dead) {
         for (int tenth = 0; tenth < 10 * RESTARTING.toSeconds(); tenth++) {
             world.run(Duration.ofMillis(100));
             Map<Integer, Boolean> isServed = world.nodes().stream()
@@ -396,7 +419,7 @@ final class Operator {
                 return;
             }
         }
-        throw world.failure("a restart needs an operator while " + dead + " is dead");
+        throw world.failure("a restart needs an operator without " + dead);
     }
 
     /** Under faults a survey may fail. One that does not must see every count, watcher, seam and charge add up. */
@@ -444,11 +467,11 @@ final class Operator {
     }
 
     /** It is refused while a node is on a new folder. */
-    private void awaitThreeReplicas() {
+    private void awaitGrowth() {
         for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
             if (world.await(admin().ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports) {
                 var health = new Health(reports);
-                if (growth.isDone() && health.hasReplicas(3)) {
+                if (growth.isDone() && health.hasReplicas(setting.finalReplicas())) {
                     world.await(growth);
                     awaitHealth();
                     return;
@@ -457,7 +480,7 @@ final class Operator {
             }
             world.run(Duration.ofSeconds(1));
         }
-        throw world.failure("some group never had three replicas");
+        throw world.failure("some group never had " + setting.finalReplicas() + " replicas");
     }
 
     private void acceptNewFolders() {

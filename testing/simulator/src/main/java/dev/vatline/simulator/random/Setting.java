@@ -100,7 +100,8 @@ public record Setting(
                 Chore.GATHER,
                 Chore.DISTURB_CLOCKS,
                 Chore.CALL_SERVICE,
-                Chore.POST_WITH_KEYS));
+                Chore.POST_WITH_KEYS,
+                Chore.GROW_TO_SIX));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -148,6 +149,36 @@ public record Setting(
                 faults,
                 Set.of(Chore.DISTURB_CLOCKS),
                 slow,
+                false);
+    }
+
+    /**
+     * The seed's faults and programs with six replicas, in three regions or now and then in one. One cluster in four begins with
+     * three, and one in four has its vats {@linkplain Chore#GATHER gathered}.
+     */
+    public static Setting withSixReplicas(long seed) {
+        SplittableRandom dice = new SplittableRandom(seed * 83);
+        boolean isGathered = dice.nextInt(4) == 0;
+        Setting usual = isGathered ? gathered(seed) : of(seed, OptionalInt.of(6));
+        int regions = !isGathered && dice.nextInt(5) == 0 ? 1 : 3;
+        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.CONVERT));
+        chores.retainAll(usual.chores);
+        boolean grows = dice.nextInt(4) == 0;
+        if (grows) {
+            chores.add(Chore.GROW_TO_SIX);
+        }
+        // A restore would need the growth in its plan, and only version 6 founds six.
+        chores.remove(grows ? Chore.BACK_UP : Chore.RAISE);
+        return new Setting(
+                seed,
+                regions,
+                isGathered ? 3 : 6 / regions + dice.nextInt(2),
+                grows ? 3 : 6,
+                usual.vats,
+                usual.clients,
+                usual.faults,
+                chores,
+                usual.temperament,
                 false);
     }
 
@@ -248,7 +279,7 @@ public record Setting(
 
     /** Whether second processes are started under nodes' names. A region that is lost must not live on in one. */
     boolean hasTwins() {
-        return seed % 9 == 4 && replicas == 3 && !chores.contains(Chore.ABANDON);
+        return seed % 9 == 4 && replicas > 1 && !chores.contains(Chore.ABANDON);
     }
 
     /** Whether the faults end with a blackout, after which no node's volume is mounted at first. */
@@ -261,8 +292,13 @@ public record Setting(
         return faults.contains(Fault.BLACKOUT) && seed % 7 == 5 && !chores.contains(Chore.ABANDON);
     }
 
-    /** Whether an operator gives a cluster with one replica three, among the faults. A restore would need that in its plan. */
-    boolean growsReplicas() {
+    /** How many replicas the cluster has in the end. An operator gives it any further ones among the faults. */
+    int finalReplicas() {
+        return chores.contains(Chore.GROW_TO_SIX) ? 6 : growsToThree() ? 3 : replicas;
+    }
+
+    /** A restore would need that in its plan. */
+    private boolean growsToThree() {
         return replicas == 1
                 && (nodesPerRegion >= 3 || regions == 3)
                 && seed % 4 < 3
@@ -330,10 +366,10 @@ public record Setting(
                 .zones(getsZonesLate() ? 0 : zones())
                 .replicas(replicas)
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
-        if (replicas == 3
+        if (replicas > 1
                 && regions == 3
                 && (!chores.contains(Chore.ABANDON) || losesPairs())
-                && (nodesPerRegion < 3 || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
+                && (nodesPerRegion < finalReplicas() || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
         if (hasUnmountedStart()) {

@@ -42,13 +42,16 @@ final class GateStorm {
     private long mendingNanos;
 
     GateStorm(long seed) {
+        this(seed, seed % 5 == 0 ? 1 : 3, seed % 5 == 1);
+    }
+
+    private GateStorm(long seed, int replicas, boolean isSpread) {
         random = new SplittableRandom(seed);
-        int replicas = seed % 5 == 0 ? 1 : 3;
-        boolean isSpread = seed % 5 == 1;
-        group = new Group(random.nextLong(), replicas, isSpread ? 6 : 4 + random.nextInt(2), LogTuning.TINY);
+        int most = Math.max(replicas, 3);
+        group = new Group(
+                random.nextLong(), replicas, most + (isSpread ? 3 : 1 + random.nextInt(2)), LogTuning.TINY);
         if (isSpread) {
-            group.regions =
-                    IntStream.range(0, 6).mapToObj(id -> "region " + id % 3).toList();
+            group.dealToRegions(3);
         }
         group.ledger.valueBytes = 20;
         keepers = new Keepers(group, random.split());
@@ -65,6 +68,10 @@ final class GateStorm {
                 }
             }
         };
+    }
+
+    static GateStorm ofSix(long seed) {
+        return new GateStorm(seed, 6, seed % 2 == 1);
     }
 
     void run() {
@@ -203,6 +210,15 @@ final class GateStorm {
         group.machines.forEach(keepers::start);
         keepers.stop(anyMachine());
         group.blocked.clear();
+        if (group.founders.size() == 6) {
+            // Six need no operator, even if a second stays off and the rest lose power.
+            keepers.stop(anyMachine());
+            List<Machine> running = group.machines.stream().filter(Machine::isUp).toList();
+            running.forEach(keepers::stop);
+            running.forEach(keepers::start);
+            group.commit(2);
+            return;
+        }
         group.run(30_000);
         group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.overrideGate());
         group.commit(2);

@@ -67,6 +67,10 @@ final class Group {
         return group;
     }
 
+    void dealToRegions(int count) {
+        regions = machines.stream().map(machine -> "region " + machine.id % count).toList();
+    }
+
     Machine machine(int id) {
         return machines.get(id);
     }

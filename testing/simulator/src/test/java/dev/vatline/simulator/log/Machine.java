@@ -2,6 +2,9 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.log.raft.Packets;
+import dev.vatline.log.raft.Message;
+import java.util.BitSet;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
@@ -38,6 +41,12 @@ final class Machine implements Replica.Listener {
     private final Group group;
     private Loop loop;
     private Ledger.Version version;
+
+    /** A second process under this one's number, or null. */
+    private Machine twin;
+
+    /** The members whose next answer in an election goes to the twin. */
+    private final BitSet answeringTwin = new BitSet();
 
     Machine(Group group, int id) {
         this.group = group;
@@ -122,7 +131,33 @@ final class Machine implements Replica.Listener {
         folder.sync();
     }
 
+    /** Starts a second process on a copy of the disk. Both get every packet, except that a voter answers them in turn. */
+    Machine startTwin() {
+        twin = new Machine(group, id);
+        twin.disk.restore(disk.copy());
+        twin.seat = seat;
+        twin.start();
+        return twin;
+    }
+
+    void endTwin() {
+        twin.kill();
+        twin = null;
+    }
+
     void deliver(int from, byte[] packet) {
+        if (twin == null) {
+            receive(from, packet);
+        } else if (Packets.decode(packet) instanceof Message.VoteResponse) {
+            (answeringTwin.get(from) ? twin : this).receive(from, packet);
+            answeringTwin.flip(from);
+        } else {
+            receive(from, packet);
+            twin.receive(from, packet);
+        }
+    }
+
+    private void receive(int from, byte[] packet) {
         if (isUp()) {
             Replica receiver = replica;
             loop.execute(() -> receiver.receive(from, packet));

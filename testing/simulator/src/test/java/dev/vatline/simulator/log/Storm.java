@@ -36,15 +36,18 @@ final class Storm {
     private int divisions;
 
     Storm(long seed) {
+        this(seed, List.of(1, 3, 3, 3, 3, 3, 5));
+    }
+
+    private Storm(long seed, List<Integer> counts) {
         random = new SplittableRandom(seed);
-        int replicas = List.of(1, 3, 3, 3, 3, 3, 5).get(random.nextInt(7));
+        int replicas = counts.get(random.nextInt(counts.size()));
+        int regions = replicas == 6 ? 3 : replicas;
         boolean isSpread = replicas > 1 && seed % 2 == 1;
-        int machines = replicas == 1 ? 1 : isSpread ? 2 * replicas : replicas + 2;
+        int machines = replicas == 1 ? 1 : isSpread ? replicas + regions : replicas + 2;
         group = new Group(random.nextLong(), replicas, machines, LogTuning.TINY);
         if (isSpread) {
-            group.regions = IntStream.range(0, machines)
-                    .mapToObj(id -> "region " + id % replicas)
-                    .toList();
+            group.dealToRegions(regions);
         }
         group.delayNanos = random.nextInt(4) == 0 ? 40_000_000 : 100_000;
         for (Machine machine : group.machines) {
@@ -64,6 +67,10 @@ final class Storm {
                 group.timeline.after(0, () -> forgetBehindLatePackets(group.machine(link.getFirst())));
             }
         };
+    }
+
+    static Storm ofSix(long seed) {
+        return new Storm(seed, List.of(6));
     }
 
     /** The seeds whose groups have each replica in a region of its own, unless they have only one. */
@@ -262,8 +269,9 @@ final class Storm {
         List<Integer> all = new ArrayList<>(
                 group.machines.stream().map(machine -> machine.id).toList());
         Collections.shuffle(all, random);
-        Set<String> taken = new HashSet<>();
-        all.removeIf(id -> !group.regions.isEmpty() && !taken.add(group.regions.get(id)));
+        Map<String, Integer> taken = new HashMap<>();
+        int share = group.founders.size() == 6 ? 2 : 1;
+        all.removeIf(id -> !group.regions.isEmpty() && taken.merge(group.regions.get(id), 1, Integer::sum) > share);
         group.want(List.copyOf(all.subList(0, group.founders.size())));
     }
 
