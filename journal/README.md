@@ -41,6 +41,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Reading jars](reading-jars.md) | Finding in a jar what the JVM finds, without changing any stored jar |
 | [Overrides](overrides.md) | The arithmetic of an override that cannot split or silently lose |
 | [Counts of replicas](counts-of-replicas.md) | One replica only for development, and going to three while serving |
+| [Six replicas](six-replicas.md) | Any two machines or a region with no operator, and why five are not enough |
 | [Losses with no fix](losses-with-no-fix.md) | Histories that no node can tell apart |
 | [Ending the known losses](ending-the-known-losses.md) | What that cost the main job, how it was checked, and what was left |
 | [Standing in](standing-in.md) | A surviving kernel answers for the vats that a lost one made |

@@ -15,7 +15,7 @@ A configuration with one replica needs `development = true`, unless it has the t
 ## Going to three
 
 `Amendment.Replicate` changes the layout, and gives every group its new nodes, in one version of the map. Each group's leader then adds them as it does in a move. A configuration describes only the founding, so it stays as it is.
-The planner's `fill` gives any group the replicas that it lacks. It also refills one that [an override](overrides.md) has left short, and chooses regions for any multiple of three. Six replicas need their entry in `ReplicaCounts`, and their own rules in the log.
+The planner's `fill` gives any group the replicas that it lacks. It also refills one that [an override](overrides.md) has left short, and chooses regions for any multiple of three. [Six replicas](six-replicas.md) come the same way.
 
 | Option | Verdict |
 |---|---|

@@ -12,7 +12,7 @@ The command said the same, and needed the same flag, whether it lost nothing or 
 | No disk that is only away can have gone on | Unless the sound ones are most of N, or a quorum, they can all have missed an earlier override. Every absent holder must then be declared destroyed. | By `--accept-data-loss` |
 
 If the sound ones are a quorum of the voters by themselves, no other side can pass the second rule. Empty newcomers then need no declaration, and if the sound ones are most of N, nobody else is needed.
-A kernel that the map knows to have confirmed nothing has nothing to lose. With six voters the second rule allows two unsound, since voters may have been dropped. Groups of six that never shrink could allow three, by changing `fewestToDecide`.
+A kernel that the map knows to have confirmed nothing has nothing to lose. In a group of [six fixed votes](six-replicas.md), the second rule allows three unsound members, since every decision takes four.
 
 The log keeps the verdict true while the override runs. A replica goes on only if it hears every node that the verdict counted. Survivors are at least most of N, so a later override meets one of them. Nothing commits until all of them have the entry that names them.
 
@@ -91,7 +91,7 @@ The rule only refuses, so the log's storms keep their bolder operator. They heal
 
 ### The rest
 
-- Seed 720016572 of `GateStorm` is [a known wait](bugs/snapshot-sent-a-voter-to-the-gate.md). Two survivors whose logs ended in term 9 each got a snapshot of term 8.
+- Seed 720016572 of `GateStorm` was [a known wait](bugs/snapshot-sent-a-voter-to-the-gate.md). Two survivors whose logs ended in term 9 each got a snapshot of term 8.
 - The whole-cluster runs' operator had come to declare every replica destroyed at every override, so no run showed that a plain one needs no such word. It now does so only for a group that is moving.
 - On three real nodes, nine clients made about 38,000 deposits and checked each balance. Meanwhile the cluster went from 0.5.0 with one replica to three, with two nodes killed during the copy, and had three overrides. No answer was wrong.
 - The changed tests above are as strict, given their new purpose. Three cases of `OverrideTest` now destroy the second node and declare it, by the new rule, and assert what they did.

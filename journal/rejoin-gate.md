@@ -195,6 +195,8 @@ resumes a change that another began. Once a change is appended, nothing commits 
 
 ### Later rules
 
+Groups of [six](six-replicas.md) drop no voter, and their gate opens on any four sound answers.
+
 Moves, late maps and damage refined the check. Every replica that starts now does this:
 
 1. It asks everybody who may have a vote, by the best log that it hears of: the voters, the learners, and the former voters until the last change is known to have committed.
