@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
             "Every node must be running. Leave the configuration files as they are: they describe the cluster as it was founded."
         })
 public final class ReplicasCommand implements Callable<Integer> {
-    @Parameters(arity = "0..1", paramLabel = "N", description = "3. The count cannot be lowered.")
+    @Parameters(arity = "0..1", paramLabel = "N", description = "3 or 6. The count cannot be lowered.")
     private Optional<Integer> wanted = Optional.empty();
 
     @Option(
@@ -42,7 +42,7 @@ public final class ReplicasCommand implements Callable<Integer> {
         }
         int count = wanted.get();
         if (count < 1) {
-            throw new IllegalArgumentException("the count of replicas must be 3");
+            throw new IllegalArgumentException("the count of replicas must be 3 or 6");
         }
         if (change.operator.status().clusterVersion() < Versions.V6) {
             throw new IllegalStateException("this needs cluster version 6: see `vatline cluster-version`");

@@ -2,6 +2,7 @@ package dev.vatline.cli.bench;
 
 import dev.vatline.bench.calls.CallsBench;
 import dev.vatline.bench.load.Figures;
+import dev.vatline.node.metadata.Layout;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,10 @@ import picocli.CommandLine.Option;
 
 @Command(name = "calls", description = "Count durable calls a second between vats on two nodes, or from outside.")
 final class CallsCommand extends Benchmark {
-    @Option(names = "--replicas", paramLabel = "1|3", description = "Three replicas take a third node.")
+    @Option(
+            names = "--replicas",
+            paramLabel = "1|3|6",
+            description = "Each replica takes a node, and there are at least two.")
     private int replicas = 1;
 
     @Option(names = "--objects", paramLabel = "N", description = "Counters, chosen by Zipf's law.")
@@ -41,7 +45,7 @@ final class CallsCommand extends Benchmark {
     @Override
     Figures measure() {
         int inFlight = Objects.requireNonNullElse(inFlightOption, source.isPost() ? 256 : 4096);
-        require(replicas == 1 || replicas == 3, "--replicas must be 1 or 3, not " + replicas);
+        require(Layout.COUNTS.contains(replicas), "--replicas must be 1, 3 or 6, not " + replicas);
         requireWithin("--objects", objects, 1, 1_000_000);
         requireWithin("--in-flight", inFlight, 1, 500_000);
         requireWithin("--seconds", seconds, 1, 86_400);

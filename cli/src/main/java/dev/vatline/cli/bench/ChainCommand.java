@@ -4,7 +4,9 @@ import dev.vatline.bench.chain.ChainBench;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,8 +29,14 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
     private int nodes = 9;
 
-    @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
+    @Option(names = "--spread", description = "Put each kernel's replicas in three regions.")
     private boolean spread;
+
+    @Option(
+            names = "--replicas",
+            paramLabel = "3|6",
+            description = "Of each kernel. By default 3, or 1 on under nine nodes without --spread.")
+    private @Nullable Integer replicas;
 
     @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
     private boolean runAhead;
@@ -119,11 +127,18 @@ final class ChainCommand extends Benchmark {
             require(
                     !cluster.isRemote() && generators == 1 && generator == 0,
                     "to use a running cluster or several generators, name the run with --run");
-            return ChainBench.runLocally(settings, nodes, spread, runAhead, lossPercent, javaOptions, this::tell);
+            require(replicas == null || replicas == 3 || replicas == 6, "--replicas must be 3 or 6, not " + replicas);
+            ClusterPlan plan = ChainBench.plan(
+                            nodes, Conditions.NONE.withDelayMillis(delayMillis).withLossPercent(lossPercent))
+                    .javaOptions(javaOptions)
+                    .spread(spread)
+                    .runningAhead(runAhead);
+            plan.replicas(Objects.requireNonNullElse(replicas, spread ? 3 : plan.replicas()));
+            return ChainBench.runLocally(settings, plan, this::tell);
         }
         require(
-                !spread && !runAhead && lossPercent == 0 && javaOptions.isEmpty(),
-                "--spread, --run-ahead, --loss and --node-option apply only to a cluster that the benchmark starts");
+                replicas == null && !spread && !runAhead && lossPercent == 0 && javaOptions.isEmpty(),
+                "--replicas, --spread, --run-ahead, --loss and --node-option apply only to a cluster that the benchmark starts");
         return ChainBench.runOn(
                 cluster.clientOptions(), settings, new ChainBench.Share(run, generator, generators), this::tell);
     }

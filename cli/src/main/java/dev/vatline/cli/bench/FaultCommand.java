@@ -42,8 +42,11 @@ final class FaultCommand extends Benchmark {
             description = "How many nodes to start, in three regions. By default 9, or 18 for zone.")
     private @Nullable Integer nodesOption;
 
-    @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
+    @Option(names = "--spread", description = "Put each kernel's replicas in three regions.")
     private boolean spread;
+
+    @Option(names = "--replicas", paramLabel = "3|6", description = "Of each kernel.")
+    private int replicas = 3;
 
     @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
     private boolean runAhead;
@@ -69,7 +72,8 @@ final class FaultCommand extends Benchmark {
     @Override
     Figures measure() {
         int nodes = Objects.requireNonNullElse(nodesOption, mishap == Mishap.ZONE ? 18 : 9);
-        int leastPerRegion = !spread ? 3 : mishap == Mishap.PAIR || mishap == Mishap.TWO ? 2 : 1;
+        require(replicas == 3 || replicas == 6, "--replicas must be 3 or 6, not " + replicas);
+        int leastPerRegion = !spread ? replicas : mishap == Mishap.PAIR || mishap == Mishap.TWO ? 2 : replicas / 3;
         requireWithin("--nodes", nodes, 3L * leastPerRegion, ClusterPlan.MOST_NODES);
         require(spread || mishap != Mishap.REGION, "only kernels that are spread outlive a region: add --spread");
         requireWithin("--seconds", seconds, 1, MOST_SECONDS);
@@ -84,7 +88,7 @@ final class FaultCommand extends Benchmark {
                 Duration.ofSeconds(seconds),
                 seed);
         ClusterPlan plan = ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .replicas(3)
+                .replicas(replicas)
                 .zones(mishap == Mishap.ZONE ? Math.min(3, nodes / 3) : 0)
                 .spread(spread)
                 .runningAhead(runAhead)

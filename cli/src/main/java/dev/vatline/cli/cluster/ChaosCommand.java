@@ -66,6 +66,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--spread", description = "Put each kernel's replicas in different regions.")
     private boolean spread;
 
+    @Option(names = "--replicas", paramLabel = "3|6", description = "Of each kernel. Default: 3")
+    private @Nullable Integer replicas;
+
     @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
     private boolean runAhead;
 
@@ -84,9 +87,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean running = attach || cluster.isRemote();
-        if (running && (nodes != null || faults != null || spread || runAhead || overlap != 1)) {
+        if (running && (nodes != null || faults != null || replicas != null || spread || runAhead || overlap != 1)) {
             throw new IllegalArgumentException(
-                    "--nodes, --faults, --overlap, --spread and --run-ahead do not apply to a running cluster");
+                    "--nodes, --faults, --overlap, --replicas, --spread and --run-ahead do not apply to a running cluster");
         }
         if (seconds < 1
                 || holdSeconds < 1
@@ -95,6 +98,9 @@ public final class ChaosCommand implements Callable<Integer> {
                 || (nodes != null && nodes < 3)) {
             throw new IllegalArgumentException(
                     "--seconds, --hold, --overlap and --rate must be positive, and --nodes at least 3");
+        }
+        if (replicas != null && replicas != 3 && replicas != 6) {
+            throw new IllegalArgumentException("--replicas must be 3 or 6");
         }
         if (!(movesPerSecond >= 0 && movesPerSecond <= 1000)) {
             throw new IllegalArgumentException("--moves must be from 0 to 1000");
@@ -115,6 +121,7 @@ public final class ChaosCommand implements Callable<Integer> {
                     ? chaos.onRunningCluster(cluster.clientOptions())
                     : chaos.onLocalCluster(
                             ClusterPlan.of(nodes == null ? USUAL_NODES : nodes)
+                                    .replicas(replicas == null ? 3 : replicas)
                                     .spread(spread)
                                     .runningAhead(runAhead),
                             kinds,

@@ -45,7 +45,7 @@ final class UpCommand implements Callable<Integer> {
             description = "Deal each region's nodes to zones a, b and so on. Default: none")
     private @Nullable Integer zones;
 
-    @Option(names = "--replicas", paramLabel = "1|3", description = "Default: 3, or 1 with fewer than three nodes")
+    @Option(names = "--replicas", paramLabel = "1|3|6", description = "Default: 3, or 1 with fewer than three nodes")
     private @Nullable Integer replicas;
 
     // The cluster then survives a destroyed region. Off, since it needs three regions and 20 to 40% more processor

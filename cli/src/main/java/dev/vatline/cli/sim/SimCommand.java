@@ -54,7 +54,8 @@ public final class SimCommand implements Callable<Integer> {
     @Option(
             names = "--replicas",
             paramLabel = "6",
-            description = "Give every cluster six replicas, from the start or under faults. Otherwise the seed picks 1 or 3.")
+            description =
+                    "Give every cluster six replicas, from the start or under faults. Otherwise the seed picks 1 or 3.")
     private @Nullable Integer replicas;
 
     @Option(names = "--gathered", description = "As --spread, with most vats in one region, where they run ahead.")
@@ -102,7 +103,8 @@ public final class SimCommand implements Callable<Integer> {
                 "--spread, --gathered and --abandon choose their own number of nodes");
         Usage.require(
                 spec, !clocks || !(spread || gathered || abandon || nodes != null), "--clocks chooses its own cluster");
-        Usage.require(spec, replicas == null || replicas == 6, "--replicas must be 6: without it, the seed picks 1 or 3");
+        Usage.require(
+                spec, replicas == null || replicas == 6, "--replicas must be 6: without it, the seed picks 1 or 3");
         Usage.require(
                 spec,
                 replicas == null || !(spread || gathered || abandon || clocks || nodes != null),

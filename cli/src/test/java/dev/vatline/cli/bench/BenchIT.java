@@ -170,7 +170,7 @@ class BenchIT {
         assertThat(size.waitFor()).isEqualTo(2);
         assertThat(errors(size)).contains("--held", "'lots' is not a size");
         assertThat(replicas.waitFor()).isEqualTo(2);
-        assertThat(errors(replicas)).contains("--replicas must be 1 or 3");
+        assertThat(errors(replicas)).contains("--replicas must be 1, 3 or 6");
     }
 
     private Process start(String arguments) throws IOException {

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * Takes the vote of a founder that a new group started without, before the group is led. With its vote, that founder's empty
  * disk would look like a lost one, and one real loss would keep the gate shut. The vote is of no use meanwhile, since the
- * founder cannot join without hearing both of the others.
+ * founder cannot join without hearing both of the others. A fixed group keeps the vote, and can spare two.
  */
 final class AbsentFounder {
     /** A founder that is only a little slower than the others has this long. */
@@ -35,6 +35,7 @@ final class AbsentFounder {
     boolean isAwaited() {
         return idleTicks < PATIENCE_TICKS
                 && desired.hasConfirmedNothing()
+                && !writer.log().members().isFixed()
                 && (!leader.mayChangeMembers()
                         || writer.log().members().voters().stream().anyMatch(this::isEmpty));
     }

@@ -118,8 +118,9 @@ final class MembershipChanger {
             handOver(possibleLeaders().filter(MembershipChanger::isFit).min(FITTEST_FIRST));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
-            boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
-            if (!moveMembers(members) && !isAnySilent) {
+            boolean isCounting =
+                    !members.isFixed() && followers(members.voters()).anyMatch(FollowerProgress::isSilent);
+            if (!moveMembers(members) && !isCounting) {
                 handOver(possibleLeaders()
                         .filter(voter -> isPreferred(voter) || (isKeepingUp(voter) && wouldRelieve(voter)))
                         .min(FITTEST_FIRST));
@@ -146,11 +147,21 @@ final class MembershipChanger {
     }
 
     private boolean isPreferred(FollowerProgress voter) {
-        return voter.member() == desired.preferredLeader()
+        return (voter.member() == desired.preferredLeader() || standsInForPreferred(voter))
                 && voter.steadyTicks() >= STEADY_TICKS
                 && !voter.readiness().fitness().isUnfitBeside(fitnessApartFromTakeover())
                 && (voter.syncedIndex() >= leader.commitIndex()
                         || !isFarSlower(voter.readiness().syncMillis(), syncMillis()));
+    }
+
+    /** While the preferred leader is away, a fixed group is still best led from that one's region. */
+    private boolean standsInForPreferred(FollowerProgress voter) {
+        int preferred = desired.preferredLeader();
+        return writer.log().members().isFixed()
+                && preferred != Replica.NOBODY
+                && !isSteady(preferred)
+                && desired.areApart(self, preferred)
+                && !desired.areApart(voter.member(), preferred);
     }
 
     /** Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. */
@@ -187,11 +198,16 @@ final class MembershipChanger {
         if (desired.members().isEmpty() || members.voters().size() == 1) {
             return Optional.empty();
         }
-        return followers(members.voters().size() > 2 ? members.all() : members.learners())
+        return followers(mayDropVoter(members) ? members.all() : members.learners())
                 .filter(follower -> isAbsent(follower, members) || hasHungDisk(follower))
                 .filter(follower -> isMajorityWithout(follower, members, MembershipChanger::isKeepingUp))
                 .filter(follower -> keepsTwoRegions(follower, members))
                 .findFirst();
+    }
+
+    /** A fixed group needs no answer from a dead voter, and with five votes it could not spare a forgetful one. */
+    private static boolean mayDropVoter(Members members) {
+        return members.voters().size() > 2 && !members.isFixed();
     }
 
     private boolean isAbsent(FollowerProgress follower, Members members) {
@@ -204,7 +220,7 @@ final class MembershipChanger {
     /** In an idle group, a follower whose disk has hung looks as if it kept up. */
     private void probeBeforeAbsence(Members members) {
         if (writer.commitIndex() == writer.log().lastIndex()
-                && members.voters().size() > 2
+                && mayDropVoter(members)
                 && followers(members.voters()).anyMatch(this::isNearlyAbsent)) {
             leading.proposeNothing();
         }
@@ -255,6 +271,15 @@ final class MembershipChanger {
             return false;
         }
         int voters = members.voters().size();
+        boolean wantsFixed = desired.members().size() == Members.FIXED_VOTES;
+        if (members.isFixed() ? !wantsFixed : wantsFixed && voters == Members.FIXED_VOTES && !members.isReplacing()) {
+            change(() -> leader.fixVotes(wantsFixed));
+            return true;
+        }
+        if (members.isFixed() && members.isReplacing()) {
+            endSharedVote(members);
+            return true;
+        }
         Optional<Integer> unwanted =
                 members.learners().stream().filter(this::isUnwanted).findFirst();
         Optional<Integer> newcomer = desired.members().stream()
@@ -268,7 +293,7 @@ final class MembershipChanger {
         Optional<FollowerProgress> leaver = followers(members.voters())
                 .filter(voter -> isReplacing ? voter.member() == members.replaced() : isUnwanted(voter.member()))
                 .max(Comparator.comparingLong(FollowerProgress::silentTicks))
-                .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && voters > 2))
+                .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && mayDropVoter(members)))
                 .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0))
                 .filter(voter -> keepsTwoRegions(voter, members));
         if (unwanted.isPresent()) {
@@ -292,19 +317,44 @@ final class MembershipChanger {
     }
 
     /**
-     * The voter that a learner should share a vote with: one in its own region if possible, so that no region ever has two
-     * votes. Nobody if the voters are one or an even number, since sharing would then only raise the majority.
+     * One of the two that share a fixed group's vote leaves: the newcomer if the move is called off, or if only it has fallen behind.
+     * Neither one's leaving can cost the group its majority.
+     */
+    private void endSharedVote(Members members) {
+        int newcomer = members.voters().getLast();
+        int replaced = members.replaced();
+        boolean goesBack = !isUnwanted(replaced)
+                || (newcomer != self && !isSteady(newcomer) && (replaced == self || isSteady(replaced)));
+        int leaver = goesBack ? newcomer : replaced;
+        if (leaver == self) {
+            handOver(possibleLeaders()
+                    .min(Comparator.comparing((FollowerProgress voter) -> isUnwanted(voter.member()))
+                            .thenComparing(voter -> desired.areApart(self, voter.member()))));
+        } else {
+            change(() -> leader.remove(leaver));
+        }
+    }
+
+    /**
+     * The voter that a learner should share a vote with: one in its own region if possible, so that no region ever
+     * gains a vote.
      */
     private int replacedBy(int learner, Members members) {
-        int voters = members.voters().size();
-        if (voters != desired.members().size() || voters == 1 || voters % 2 == 0) {
+        if (!sharesVote(members)) {
             return Replica.NOBODY;
         }
         return members.voters().stream()
                 .filter(this::isUnwanted)
                 .min(Comparator.comparing((Integer voter) -> desired.areApart(voter, learner))
+                        .thenComparing(voter -> members.isFixed() && (voter == self || isSteady(voter)))
                         .thenComparing(voter -> voter == self))
                 .orElse(Replica.NOBODY);
+    }
+
+    /** Among one voter or an even number, sharing would only raise the majority. But a fixed group must never have seven votes. */
+    private boolean sharesVote(Members members) {
+        int voters = members.voters().size();
+        return members.isFixed() || (voters == desired.members().size() && voters > 1 && voters % 2 == 1);
     }
 
     /** A change must not come between the parts of a batch, so it may have to wait for the next step. */

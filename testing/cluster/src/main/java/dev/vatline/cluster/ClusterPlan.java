@@ -1,5 +1,7 @@
 package dev.vatline.cluster;
 
+import dev.vatline.node.metadata.Layout;
+import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.metadata.Zones;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
@@ -79,7 +81,7 @@ public final class ClusterPlan {
     }
 
     public ClusterPlan replicas(int count) {
-        require(count == 1 || count == 3, "a kernel has 1 or 3 replicas, not " + count);
+        require(Layout.COUNTS.contains(count), "a kernel has 1, 3 or 6 replicas, not " + count);
         replicas = count;
         return this;
     }
@@ -183,7 +185,8 @@ public final class ClusterPlan {
                 nodes >= needed,
                 "%s in %s need at least %d nodes: add nodes, or use fewer regions or one replica"
                         .formatted(counted(replicas, "replica"), counted(names.size(), "region"), needed));
-        require(!spread || names.size() >= replicas, "replicas that are spread need " + replicas + " regions");
+        int regions = Math.min(replicas, Placement.SPREAD_REGIONS);
+        require(!spread || names.size() >= regions, "replicas that are spread need " + regions + " regions");
         Room.here().check(this);
     }
 
@@ -232,7 +235,7 @@ public final class ClusterPlan {
     }
 
     private int nodesPerRegion() {
-        return spread ? 1 : replicas;
+        return spread ? Placement.shareOfRegion(replicas) : replicas;
     }
 
     private static String counted(int count, String noun) {

@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import java.util.stream.Stream;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.metadata.ClusterMetadata;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +120,8 @@ public final class FaultSchedule {
                 commitChecks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
                 if (message instanceof Message.Release release) {
                     finality.sent(group, release);
+                } else if (message instanceof Message.RoutedRelease routed) {
+                    finality.sent(group, routed.release());
                 }
                 aimers.computeIfAbsent(group, _ -> new FaultAimer(random))
                         .sent(message, chance)
@@ -287,13 +289,16 @@ public final class FaultSchedule {
         return world.nodes().stream()
                 .allMatch(node -> node.hasCaughtUp()
                         && node.metadata().seats().stream()
-                                .allMatch(seat -> seat.replicas().size() == 6 && seat.leaving().isEmpty()));
+                                .allMatch(seat -> seat.replicas().size() == 6
+                                        && seat.leaving().isEmpty()));
     }
 
     /** Whether a region has just a third of each group's replicas. It has more of one that moves there, and may of one that grows. */
     private boolean isSurvivable(String region) {
         return world.nodes().stream().allMatch(SimulatedNode::isUp)
-                && (world.nodes().stream().allMatch(node -> node.metadata().keepers().holders().size() < 6)
+                && (world.nodes().stream()
+                                .allMatch(node ->
+                                        node.metadata().keepers().holders().size() < 6)
                         || world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp))
                 && world.nodes().stream()
                         .map(SimulatedNode::metadata)

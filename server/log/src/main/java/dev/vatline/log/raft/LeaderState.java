@@ -126,6 +126,11 @@ public final class LeaderState {
         change(log.members().withSeparateVotes(log.lastIndex() + 1));
     }
 
+    /** Marks the members as {@linkplain Members#isFixed fixed}, or lifts that mark. */
+    public void fixVotes(boolean isFixed) {
+        change(log.members().withFixedVotes(log.lastIndex() + 1, isFixed));
+    }
+
     public void remove(int member) {
         require(member != self && log.members().all().contains(member), "only another member can be removed");
         changeOrSeparate(member, log.members().without(log.lastIndex() + 1, member));

@@ -13,14 +13,25 @@ import java.util.stream.Stream;
  *
  * @param replaced the voter whose place the last voter is taking, or {@link Raft#NOBODY}. Those two share one vote, which
  *     needs both. So a majority is one of the old voters and also of the new, and the others can do without the two.
+ * @param isFixed whether there are six votes, and will be until an entry without this mark has committed. Any two majorities then
+ *     share two voters, so one of those may have forgotten. See journal/six-replicas.md.
  */
-public record Members(long index, List<Integer> voters, List<Integer> learners, int replaced) {
+public record Members(long index, List<Integer> voters, List<Integer> learners, int replaced, boolean isFixed) {
+    /** How many votes a fixed group has. */
+    public static final int FIXED_VOTES = 6;
+
+    public Members {
+        if (isFixed && !keepsFixedVotes(voters, replaced)) {
+            throw new IllegalArgumentException("a fixed group has %d votes, and not %s".formatted(FIXED_VOTES, voters));
+        }
+    }
+
     public Members(long index, List<Integer> voters, List<Integer> learners) {
-        this(index, voters, learners, Raft.NOBODY);
+        this(index, voters, learners, Raft.NOBODY, false);
     }
 
     public static Members founders(List<Integer> founders) {
-        return new Members(0, List.copyOf(founders), List.of());
+        return new Members(0, List.copyOf(founders), List.of(), Raft.NOBODY, founders.size() == FIXED_VOTES);
     }
 
     /**
@@ -33,24 +44,32 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
         }
         List<Integer> others = except(survivors, leader);
         return new Members(
-                index, plus(others.subList(0, 2), leader), others.subList(2, others.size()), others.getFirst());
+                index, plus(others.subList(0, 2), leader), others.subList(2, others.size()), others.getFirst(), false);
     }
 
     public static Members decode(Decoder in) {
         long index = LogPosition.decodeIndex(in);
-        List<Integer> voters = in.list(Decoder::count);
+        List<Integer> first = in.list(Decoder::count);
+        boolean isFixed = first.isEmpty();
+        List<Integer> voters = isFixed ? in.list(Decoder::count) : first;
         List<Integer> others = in.list(Decoder::count);
         if (voters.isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }
         int replaced = others.stream().filter(voters::contains).findFirst().orElse(Raft.NOBODY);
-        return new Members(index, voters, except(others, replaced), replaced);
+        if (isFixed && !keepsFixedVotes(voters, replaced)) {
+            throw new MalformedException("a fixed group needs " + FIXED_VOTES + " votes");
+        }
+        return new Members(index, voters, except(others, replaced), replaced, isFixed);
     }
 
-    /** A voter that is being replaced is listed again, after the learners. */
+    /** A voter that is being replaced is listed again, after the learners. A fixed group begins with an empty list, which 0.5.0 refuses. */
     public Encoder encode(Encoder out) {
-        return out.number(index)
-                .list(voters, (member, to) -> to.number(member))
+        out.number(index);
+        if (isFixed) {
+            out.number(0);
+        }
+        return out.list(voters, (member, to) -> to.number(member))
                 .list(isReplacing() ? plus(learners, replaced) : learners, (member, to) -> to.number(member));
     }
 
@@ -99,16 +118,17 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
                 newIndex,
                 except(voters, member),
                 except(learners, member),
-                voters.contains(member) ? Raft.NOBODY : replaced);
+                voters.contains(member) ? Raft.NOBODY : replaced,
+                isFixed);
     }
 
     Members withLearner(long newIndex, int member) {
-        return new Members(newIndex, voters, plus(learners, member), replaced);
+        return new Members(newIndex, voters, plus(learners, member), replaced, isFixed);
     }
 
     /** @param inPlaceOf a voter, or {@link Raft#NOBODY} */
     Members withVoter(long newIndex, int member, int inPlaceOf) {
-        return new Members(newIndex, plus(voters, member), except(learners, member), inPlaceOf);
+        return new Members(newIndex, plus(voters, member), except(learners, member), inPlaceOf, isFixed);
     }
 
     /** Whether a member's gaining or losing a vote would leave two that share one. */
@@ -117,7 +137,15 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
     }
 
     Members withSeparateVotes(long newIndex) {
-        return new Members(newIndex, voters, learners);
+        return new Members(newIndex, voters, learners, Raft.NOBODY, isFixed);
+    }
+
+    Members withFixedVotes(long newIndex, boolean fixed) {
+        return new Members(newIndex, voters, learners, replaced, fixed);
+    }
+
+    private static boolean keepsFixedVotes(List<Integer> voters, int replaced) {
+        return voters.size() - (replaced == Raft.NOBODY ? 0 : 1) == FIXED_VOTES;
     }
 
     private long reachedByVote(int vote, IntToLongFunction reached) {

@@ -49,6 +49,24 @@ public sealed interface Message {
     /** The leader has synced or committed a batch of its own term. The follower is to release these packets once it has too. */
     record Release(LogPosition batch, long token, List<byte[]> packets) implements Message {}
 
+    /**
+     * A release that needs the copies of several followers. Each that has synced the batch passes it to the next, with that one's token.
+     *
+     * @param onward those after the receiver. The last releases the packets.
+     */
+    record RoutedRelease(int leader, List<Stop> onward, Release release) implements Message {
+        /** A follower, and the token that it gave the leader. */
+        public record Stop(int member, long token) {}
+
+        /** What the first of those who are left is sent. */
+        public RoutedRelease next() {
+            return new RoutedRelease(
+                    leader,
+                    onward.subList(1, onward.size()),
+                    new Release(release.batch, onward.getFirst().token, release.packets));
+        }
+    }
+
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
     record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}
 

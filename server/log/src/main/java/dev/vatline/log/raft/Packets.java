@@ -12,6 +12,8 @@ import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.Round;
+import dev.vatline.log.raft.Message.RoutedRelease;
+import dev.vatline.log.raft.Message.RoutedRelease.Stop;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Message.TakeOver;
@@ -62,8 +64,15 @@ public final class Packets {
                         .bytes(bytes);
             case SnapshotProgress(int term, int epoch, long taken) ->
                 start(9).number(term).number(epoch).number(taken);
-            case Release(LogPosition batch, long token, List<byte[]> packets) ->
-                batch.encode(start(10)).number(token).list(packets, (packet, to) -> to.bytes(packet));
+            case Release release -> encode(release, start(10));
+            case RoutedRelease(int leader, List<Stop> onward, Release release) ->
+                encode(
+                        release,
+                        start(12)
+                                .number(leader)
+                                .list(
+                                        onward,
+                                        (stop, to) -> to.number(stop.member()).number(stop.token())));
         };
         return out.finish();
     }
@@ -105,8 +114,11 @@ public final class Packets {
             case 7 -> decodeAnswer(in);
             case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
             case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
-            case 10 -> new Release(LogPosition.decode(in), in.number(), in.list(Decoder::bytes));
+            case 10 -> decodeRelease(in);
             case 11 -> decodeLoan(in);
+            case 12 ->
+                new RoutedRelease(
+                        in.count(), in.list(from -> new Stop(from.count(), from.number())), decodeRelease(in));
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }
@@ -127,6 +139,17 @@ public final class Packets {
                 new Append(in.count(), in.count(), LogPosition.decode(in), index(in), index(in), new ArrayList<>());
         decodeEntries(in, append.previous(), append.term(), append.entries());
         return append;
+    }
+
+    private static Encoder encode(Release release, Encoder out) {
+        return release.batch()
+                .encode(out)
+                .number(release.token())
+                .list(release.packets(), (packet, to) -> to.bytes(packet));
+    }
+
+    private static Release decodeRelease(Decoder in) {
+        return new Release(LogPosition.decode(in), in.number(), in.list(Decoder::bytes));
     }
 
     private static Loan decodeLoan(Decoder in) {

@@ -312,9 +312,10 @@ public final class Raft {
             patience.electionBegan();
             learnTerm(voteRequest.term());
         }
-        int vote = disk.hardState().vote();
+        // A vote is not given twice even to one member, since two processes of its node could then both win. A
+        // candidate asks once.
         boolean isGranted =
-                voteRequest.term() == term() && (vote == NOBODY || vote == member) && mayBack(voteRequest.last());
+                voteRequest.term() == term() && disk.hardState().vote() == NOBODY && mayBack(voteRequest.last());
         if (isGranted) {
             voteFor(member);
         }

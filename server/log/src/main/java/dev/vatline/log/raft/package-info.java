@@ -7,10 +7,11 @@
  *
  * <ul>
  *   <li>A replica syncs its term and vote before it tells anybody of them, and its entries before they count toward a commit.
- *   <li>A replica votes for one candidate in a term, and never for a log that is behind its own.
+ *   <li>A replica grants one vote in a term, and never for a log that is behind its own.
  *   <li>An entry commits only with one of the leader's own term, on a majority of the latest members, and not before the entry that
  *       names those members.
  *   <li>Members change one at a time, each change after the last has committed, so successive majorities meet.
+ *   <li>A fixed group has exactly six votes, so any two of its majorities share two voters.
  *   <li>A committed entry is never replaced. A follower whose leader has another history throws, and its log is unchanged.
  *   <li>No timeout decides who wins an election or what has committed.
  * </ul>

@@ -70,6 +70,13 @@ public record OverrideQuorum(int replicas, List<Integer> holders, Set<Integer> p
     public boolean holdsEveryCommit() {
         return best().filter(best -> {
                     Members members = best.members();
+                    if (members.isFixed()) {
+                        // Whichever of two that share a vote has it, a decision takes a majority of these voters.
+                        return members.voters().stream()
+                                        .filter(voter -> !isSound(voter))
+                                        .count()
+                                < members.majority();
+                    }
                     boolean hasChangeCommitted = answers.values().stream()
                             .anyMatch(answer -> answer.committed().index() >= members.index());
                     // Where one replica is wanted, either of two voters may have dropped the other.

@@ -18,9 +18,15 @@ import org.jspecify.annotations.Nullable;
  * Keeps a restarted replica out of its group until it knows the most that it could have forgotten. An old disk looks
  * like any other, so every restart is suspect. Whatever this replica acknowledged or voted for, some other voter has
  * too: so it asks them all, takes their highest term with its vote spent, and then backs no log behind their best.
+ *
+ * <p>In a {@linkplain Members#isFixed fixed} group, any majority has another copy of whatever a majority decided. So there it does not
+ * wait long for the rest.
  */
 public final class RejoinCheck {
     private static final int STRANGERS = 16;
+
+    /** Hearing every voter also covers a second old disk, so a majority is enough only after so many rounds of asking. */
+    private static final int PATIENCE_ROUNDS = 10;
 
     private final int self;
     private final Answer own;
@@ -31,6 +37,7 @@ public final class RejoinCheck {
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private long mapVersion;
+    private long rounds;
     private boolean mayFound = true;
     private boolean majorityMayFound;
 
@@ -50,6 +57,7 @@ public final class RejoinCheck {
 
     /** Asks the voters, and any others who may know that the voters have changed. */
     public void ask(DesiredMembers wishes) {
+        rounds++;
         wanted = wishes.members();
         leaving = wishes.leaving();
         removed = wishes.removed();
@@ -91,7 +99,9 @@ public final class RejoinCheck {
     public List<Integer> awaited() {
         boolean canFound =
                 majorityMayFound && answers.showNoEntries() && own.members().isMajority(answers::has);
-        return canFound || answers.leader().filter(this::showsNoVote).isPresent()
+        return canFound
+                        || hasHeardEnoughOfAFixedGroup()
+                        || answers.leader().filter(this::showsNoVote).isPresent()
                 ? List.of()
                 : required().stream().filter(member -> !answers.has(member)).toList();
     }
@@ -146,6 +156,14 @@ public final class RejoinCheck {
         int term = answers.all().mapToInt(Answer::term).max().orElseThrow();
         int vote = term == found.term() && found.vote() >= 0 ? found.vote() : self;
         return new HardState(term, vote, own.isImpaired());
+    }
+
+    private boolean hasHeardEnoughOfAFixedGroup() {
+        Members members = answers.best().members();
+        return members.isFixed()
+                && rounds > PATIENCE_ROUNDS
+                && !answers.showNoEntries()
+                && members.isMajority(member -> answers.has(member) && !answers.isImpaired(member));
     }
 
     /** A group that a witness knows to have confirmed nothing has nothing to lose, however many disks are damaged. */

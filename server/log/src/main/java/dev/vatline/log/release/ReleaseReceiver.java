@@ -2,16 +2,20 @@ package dev.vatline.log.release;
 
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Release;
+import dev.vatline.log.raft.Message.RoutedRelease;
+import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Persistence;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
 /**
  * A follower's side: keeps packets until it has synced their batch. The leader had synced it already, and the two are a
- * majority, so it has then committed. Or else it had committed before the leader sent the packets.
+ * majority, so it has then committed. Or else it had committed before the leader sent the packets. Where a majority
+ * takes more, the packets follow a {@link Route}, and only its last follower releases them.
  *
  * <p>The leader's copy may be gone by then. Lee syncs a batch, sends it, and restarts on an old disk. Fay answers Lee's
  * rejoin check, and only then reads the batch. Lee could now help elect a replica that lacks it. So Fay gives each leader a
@@ -23,9 +27,10 @@ public final class ReleaseReceiver {
 
     private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
-    private record Waiting(int leader, Release release, long bytes) {}
+    private record Waiting(RoutedRelease routed, long bytes) {}
 
     private final Persistence disk;
+    private final Peers peers;
     private final RandomGenerator random;
     private final BiConsumer<Integer, byte[]> outlet;
     private final Map<Integer, Long> tokens = new HashMap<>();
@@ -33,8 +38,9 @@ public final class ReleaseReceiver {
     private long waitingBytes;
 
     /** @param outlet takes each packet that may leave, with the leader that made it */
-    public ReleaseReceiver(Persistence disk, RandomGenerator random, BiConsumer<Integer, byte[]> outlet) {
+    public ReleaseReceiver(Persistence disk, Peers peers, RandomGenerator random, BiConsumer<Integer, byte[]> outlet) {
         this.disk = disk;
+        this.peers = peers;
         this.random = random;
         this.outlet = outlet;
     }
@@ -49,12 +55,16 @@ public final class ReleaseReceiver {
     }
 
     public void receive(int leader, Release release) {
+        receive(new RoutedRelease(leader, List.of(), release));
+    }
+
+    public void receive(RoutedRelease routed) {
         long bytes = MESSAGE_OVERHEAD_BYTES;
-        for (byte[] packet : release.packets()) {
+        for (byte[] packet : routed.release().packets()) {
             bytes += packet.length;
         }
         if (waitingBytes < MOST_WAITING_BYTES) {
-            waiting.add(new Waiting(leader, release, bytes));
+            waiting.add(new Waiting(routed, bytes));
             waitingBytes += bytes;
         }
     }
@@ -62,21 +72,27 @@ public final class ReleaseReceiver {
     /** Releases the packets whose batches are now synced here. */
     public void advance() {
         while (!waiting.isEmpty()) {
-            Waiting next = waiting.element();
-            LogPosition batch = next.release.batch();
+            RoutedRelease next = waiting.element().routed;
+            LogPosition batch = next.release().batch();
             boolean isValid = isOfThisTerm(batch) && isTrusted(next);
             if (isValid && !isSynced(batch)) {
                 return;
             }
             waitingBytes -= waiting.remove().bytes;
-            if (isValid) {
-                next.release.packets().forEach(packet -> outlet.accept(next.leader, packet));
+            if (isValid && isLastStop(next)) {
+                next.release().packets().forEach(packet -> outlet.accept(next.leader(), packet));
+            } else if (isValid) {
+                peers.send(next.onward().getFirst().member(), next.next());
             }
         }
     }
 
-    private boolean isTrusted(Waiting waiter) {
-        return waiter.release.token() == tokenFor(waiter.leader);
+    private static boolean isLastStop(RoutedRelease routed) {
+        return routed.onward().isEmpty();
+    }
+
+    private boolean isTrusted(RoutedRelease routed) {
+        return routed.release().token() == tokenFor(routed.leader());
     }
 
     /** Copies prove a commit only in the leader's own term. In a later one, this replica may have voted without the batch. */

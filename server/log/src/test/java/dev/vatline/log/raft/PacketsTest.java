@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 final class PacketsTest {
     private static final LogPosition POSITION = new LogPosition(300, 4);
-    private static final Members MEMBERS = new Members(302, List.of(1, 2, 9, 700), List.of(4), 2);
+    private static final Members MEMBERS = new Members(302, List.of(1, 2, 9, 700), List.of(4), 2, false);
 
     private static final List<Message> MESSAGES = List.of(
             new Message.Append(

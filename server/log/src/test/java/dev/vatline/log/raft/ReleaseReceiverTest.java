@@ -16,7 +16,7 @@ class ReleaseReceiverTest {
     private final MemoryReplica disk = new MemoryReplica(1, List.of(0, 1, 2), (_, _) -> {}, new SplittableRandom(1));
     private final List<byte[]> released = new ArrayList<>();
     private final ReleaseReceiver receiver =
-            new ReleaseReceiver(disk, new SplittableRandom(2), (_, packet) -> released.add(packet));
+            new ReleaseReceiver(disk, (_, _) -> {}, new SplittableRandom(2), (_, packet) -> released.add(packet));
     private final LogPosition batch = new LogPosition(disk.log().lastIndex() + 1, 2);
 
     @Test

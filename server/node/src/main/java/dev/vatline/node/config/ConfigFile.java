@@ -260,15 +260,20 @@ public final class ConfigFile {
         Section cluster = cluster(top);
         String name = cluster.label("name");
         Layout layout = new Layout(
-                cluster.number("replicas", 3, 1, 3),
+                // Six outlive any two machines with no operator. Three are the default, since six take twice the disk
+                // and more
+                // processor time. Choose six for a cluster that holds money. See journal/six-replicas.md.
+                cluster.number("replicas", 3, 1, 6),
                 // With "spread", a destroyed region loses no confirmed call. It is off unless named, since it needs
                 // three regions and 20 to 40% more processor time, and saved() then takes a round trip between regions.
                 // Turn it on if no call may be lost with a region. See journal/regions.md and
                 // journal/changing-placement.md.
                 cluster.choice("placement", Placement.CHOICES),
                 cluster.number("kernels_per_node", 1, 1, Layout.MAX_KERNELS_PER_NODE));
-        if (layout.replicas() == 2) {
-            throw cluster.mistake("replicas", "must be 1 or 3: two replicas stop when either does");
+        if (!Layout.COUNTS.contains(layout.replicas())) {
+            throw cluster.mistake(
+                    "replicas",
+                    "must be 1, 3 or 6: two replicas stop when either does, and four or five are no safer than three after a power cut");
         }
         String digest = oldDigest(cluster);
         if (isDevelopment(cluster) && layout.replicas() > 1) {

@@ -177,9 +177,9 @@ final class Amender {
             // The map's replica, or a spread follower, goes to another region once no running node of its own can take
             // it.
             boolean canCross = draft.running(roll)
+                    .filter(other -> !seat.replicas().contains(other.id()))
                     .anyMatch(other -> seat.kernel() == ClusterMetadata.KEEPERS
-                            ? !seat.replicas().contains(other.id())
-                            : Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
+                            || Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
             if (!canCross
                     && !willGoToItsHeir(seat, node)
                     && !canGoBack(seat, node)
@@ -325,9 +325,14 @@ final class Amender {
         }
         Map<String, Long> running =
                 draft.running(roll).collect(Collectors.groupingBy(Member::region, Collectors.counting()));
-        if (spreads && running.size() < old.replicas()) {
+        if (spreads && running.size() < Placement.SPREAD_REGIONS) {
             throw new Objection("replicas that are spread need running nodes in %d regions, and there are some in %d"
-                    .formatted(old.replicas(), running.size()));
+                    .formatted(Placement.SPREAD_REGIONS, running.size()));
+        }
+        int share = Placement.shareOfRegion(old.replicas());
+        if (spreads && running.values().stream().filter(nodes -> nodes >= share).count() < Placement.SPREAD_REGIONS) {
+            throw new Objection("%d replicas that are spread need %d running nodes in each of three regions"
+                    .formatted(old.replicas(), share));
         }
         for (ReplicaSet seat : draft.liveKernels()) {
             long nodes = running.getOrDefault(seat.region(), 0L);

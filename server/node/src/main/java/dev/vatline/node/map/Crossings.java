@@ -21,6 +21,12 @@ record Crossings(MetadataDraft draft, CheckIns roll, List<String> usableRegions)
         List<String> emptiestFirst = usableRegions.stream()
                 .sorted(Comparator.comparingLong(region -> replicasIn(seat, region)))
                 .toList();
+        int share = shareOfRegion(draft, seat);
+        // A kernel's packets reach a region soonest if that has its whole share, so one that has begun comes first.
+        List<String> withRoom = emptiestFirst.stream()
+                .filter(region -> replicasIn(seat, region) < share)
+                .sorted(Comparator.comparing(region -> !isKeepers && replicasIn(seat, region) == 0))
+                .toList();
         for (int node : seat.replicas().reversed()) {
             String region = draft.regionOf(node);
             boolean isGone = !usableRegions.contains(region) && !draft.isActive(node);
@@ -32,7 +38,7 @@ record Crossings(MetadataDraft draft, CheckIns roll, List<String> usableRegions)
             }
             // A move that waits for a silent node would never end, so it is overtaken.
             if (!isKeepers && (seat.leaving().isEmpty() || !roll.isPresent(node)) && hasNoSuccessorNearby(seat, node)) {
-                List<String> free = emptiestFirst.stream()
+                List<String> free = withRoom.stream()
                         .filter(other -> mayFollowFrom(draft, seat, node, other))
                         .toList();
                 if (!free.isEmpty()) {
@@ -44,33 +50,57 @@ record Crossings(MetadataDraft draft, CheckIns roll, List<String> usableRegions)
             if (placement == Placement.REGION && mayGoHome && !region.equals(seat.region())) {
                 return Optional.of(new Crossing(node, List.of(seat.region()), "the placement is region"));
             }
-            if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > 1) {
-                List<String> unused = emptiestFirst.stream()
-                        .filter(other -> replicasIn(seat, other) == 0)
-                        .toList();
-                return Optional.of(new Crossing(node, unused, "its replicas belong in different regions"));
+            if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > share) {
+                return Optional.of(new Crossing(node, withRoom, "its replicas belong in different regions"));
             }
         }
-        return Optional.empty();
+        return !isKeepers && isSteady && placement != Placement.REGION ? toPair(seat, withRoom) : Optional.empty();
+    }
+
+    /** Of six replicas, one that is alone in another region than the kernel's joins another that is alone. */
+    private Optional<Crossing> toPair(ReplicaSet seat, List<String> withRoom) {
+        List<String> begun =
+                withRoom.stream().filter(region -> replicasIn(seat, region) > 0).toList();
+        return seat.replicas().reversed().stream()
+                .filter(node -> begun.contains(draft.regionOf(node))
+                        && !draft.regionOf(node).equals(seat.region()))
+                .findFirst()
+                .map(node -> new Crossing(
+                        node,
+                        begun.stream()
+                                .filter(region -> !region.equals(draft.regionOf(node)))
+                                .toList(),
+                        "its replicas belong in pairs"));
+    }
+
+    /** How many of a group's replicas may be in one region, if they are spread. */
+    static int shareOfRegion(MetadataDraft draft, ReplicaSet seat) {
+        return Placement.shareOfRegion(
+                Math.max(draft.layout.replicas(), seat.replicas().size()));
     }
 
     /**
-     * Whether a spread kernel's replica may go to another region. The one in the kernel's own region never leaves it. A node that
+     * Whether a spread kernel's replica may go to another region. Those in the kernel's own region never leave it. A node that
      * the kernel is leaving holds its region only while the kernel could go back to it.
      */
     static boolean mayFollowFrom(MetadataDraft draft, ReplicaSet seat, int node, String region) {
         return draft.layout.placement() != Placement.REGION
                 && !draft.regionOf(node).equals(seat.region())
+                && !draft.regionOf(node).equals(region)
                 && seat.holders().stream()
-                        .filter(holder -> seat.replicas().contains(holder) || draft.isActive(holder))
-                        .noneMatch(holder -> draft.regionOf(holder).equals(region));
+                                .filter(holder -> seat.replicas().contains(holder) || draft.isActive(holder))
+                                .filter(holder -> draft.regionOf(holder).equals(region))
+                                .count()
+                        < shareOfRegion(draft, seat);
     }
 
-    /** Whether a node is in a region where a group is to have no replica. */
+    /** Whether a node is in a region where a group is to have less than its share. */
     static boolean isInAFreeRegion(MetadataDraft draft, ReplicaSet seat, int node) {
         String region = draft.regionOf(node);
         return seat.replicas().stream()
-                .noneMatch(replica -> draft.regionOf(replica).equals(region));
+                        .filter(replica -> draft.regionOf(replica).equals(region))
+                        .count()
+                < shareOfRegion(draft, seat);
     }
 
     /** The placement is spread only once every kernel's leader has said that its voters are. */

@@ -250,7 +250,10 @@ public final class MapLeader {
                 held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.echo());
             }
         }
-        boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
+        List<Integer> keepers = latest.keepers().replicas();
+        // Six keepers can spare one and still outlive another.
+        boolean hasAllKeepers =
+                keepers.stream().filter(roll::isPresent).count() >= Math.min(keepers.size(), keepers.size() / 2 + 2);
         return new PeerMessage.Counted(
                 self.metadata().version(),
                 term,

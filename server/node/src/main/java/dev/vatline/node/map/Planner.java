@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -220,17 +221,24 @@ final class Planner {
                         seat.leaving()));
     }
 
-    /** The best first. The keepers are in as many regions as there are, and a spread kernel has a third of its replicas in each of three. */
+    /**
+     * The best first. A spread kernel has a third of its replicas in each of three regions. The keepers are in as many as there are, and
+     * of two, one has most.
+     */
     private List<String> regionsForNewcomer(ReplicaSet seat) {
         boolean isKeepers = seat.kernel() == ClusterMetadata.KEEPERS;
         List<String> held = seat.replicas().stream().map(draft::regionOf).toList();
         if (!isKeepers && draft.layout.placement() == Placement.REGION) {
             return List.of(held.getFirst());
         }
+        int share = Placement.shareOfRegion(draft.layout.replicas());
+        ToIntFunction<String> rank = region -> {
+            int count = Collections.frequency(held, region);
+            return !isKeepers ? -count : count < share ? count : held.size() + share - count;
+        };
         return usableByRegion.keySet().stream()
-                .filter(region -> isKeepers || 3 * Collections.frequency(held, region) < draft.layout.replicas())
-                .sorted(Comparator.comparingInt((String region) -> Collections.frequency(held, region))
-                        .thenComparing(region -> !region.equals(seat.region())))
+                .filter(region -> isKeepers || Collections.frequency(held, region) < share)
+                .sorted(Comparator.comparingInt(rank).thenComparing(region -> !region.equals(seat.region())))
                 .toList();
     }
 
@@ -426,11 +434,20 @@ final class Planner {
         int followers = draft.layout.replicas() - 1;
         return switch (draft.layout.placement()) {
             case REGION -> Collections.nCopies(followers, region);
-            case SPREAD, SPREADING ->
-                usableByRegion.keySet().stream()
-                        .filter(other -> !other.equals(region))
-                        .limit(followers)
+            case SPREAD, SPREADING -> {
+                List<String> three = Stream.concat(
+                                usableByRegion.keySet().stream()
+                                        .filter(other -> !other.equals(region)
+                                                && usable(other).size() >= draft.layout.nodesPerRegion())
+                                        .limit(Placement.SPREAD_REGIONS - 1),
+                                Stream.of(region))
                         .toList();
+                yield three.size() < Placement.SPREAD_REGIONS
+                        ? List.of()
+                        : Stream.concat(three.stream(), three.stream())
+                                .limit(followers)
+                                .toList();
+            }
         };
     }
 

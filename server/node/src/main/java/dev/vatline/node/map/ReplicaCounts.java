@@ -3,6 +3,7 @@ package dev.vatline.node.map;
 import dev.vatline.base.Versions;
 import dev.vatline.node.map.Amender.Objection;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Layout;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -13,9 +14,6 @@ import java.util.stream.Stream;
 
 /** The amendments that change how many replicas a group has. Each group then changes its members through its own log. */
 record ReplicaCounts(MetadataDraft draft, CheckIns roll) {
-    /** The counts that a cluster can grow to. */
-    private static final List<Integer> COUNTS = List.of(3);
-
     /** Every group gets its new replicas in this one change, so that a cluster with too few nodes is refused and left as it was. */
     void raise(MetadataChange.Replicate wanted) throws Objection {
         requireVersion();
@@ -26,8 +24,11 @@ record ReplicaCounts(MetadataDraft draft, CheckIns roll) {
             }
             return;
         }
-        if (!COUNTS.contains(wanted.replicas()) || wanted.replicas() < draft.layout.replicas()) {
-            throw new Objection("the count of replicas can only rise, to 3");
+        if (!Layout.COUNTS.contains(wanted.replicas()) || wanted.replicas() < draft.layout.replicas()) {
+            throw new Objection("the count of replicas can only rise, to 3 or 6");
+        }
+        if (draft.layout.replicas() > 1 && (placement != draft.layout.placement() || !areAllPlaced())) {
+            throw new Objection("the replicas must be in place first: use `vatline placement`, and let it finish");
         }
         if (!Placement.CHOICES.contains(placement)) {
             throw new Objection("the placement must be region or spread");
@@ -49,7 +50,9 @@ record ReplicaCounts(MetadataDraft draft, CheckIns roll) {
                                 placement == Placement.REGION
                                         ? "The placement region needs %d in %s: add nodes there, or use --placement spread if there are three regions"
                                                 .formatted(wanted.replicas(), seat.region())
-                                        : "The placement spread needs nodes in three regions"));
+                                        : wanted.replicas() == 3
+                                                ? "The placement spread needs nodes in three regions"
+                                                : "The placement spread needs 2 nodes in each of three regions"));
             }
         }
     }
@@ -74,6 +77,12 @@ record ReplicaCounts(MetadataDraft draft, CheckIns roll) {
                 .filter(node -> !staying.contains(node))
                 .toList();
         draft.put(new ReplicaSet(seat.kernel(), seat.region(), staying, leaving));
+    }
+
+    private boolean areAllPlaced() {
+        Placement placement = draft.layout.placement();
+        return placement != Placement.SPREADING
+                && draft.liveKernels().stream().allMatch(seat -> placement.fits(seat, draft.nodes));
     }
 
     /** A lone replica's folder may be old. Only the other nodes can show that to a lone keeper, and they stop once it has peers. */

@@ -139,9 +139,10 @@ public final class Founding {
         if ((long) nodes.size() * layout.kernelsPerNode() > Names.MAX_KERNELS) {
             throw new IllegalArgumentException("a cluster can have at most " + Names.MAX_KERNELS + " kernels");
         }
-        if (layout.placement() == Placement.SPREAD && nodesByRegion.size() < layout.replicas()) {
+        int regions = Math.min(layout.replicas(), Placement.SPREAD_REGIONS);
+        if (layout.placement() == Placement.SPREAD && nodesByRegion.size() < regions) {
             throw new IllegalArgumentException("replicas that are spread need %d regions, and there are %d"
-                    .formatted(layout.replicas(), nodesByRegion.size()));
+                    .formatted(regions, nodesByRegion.size()));
         }
         zones.describeGap().ifPresent(gap -> {
             throw new IllegalArgumentException(gap);
@@ -149,8 +150,15 @@ public final class Founding {
         nodesByRegion.forEach((region, members) -> {
             if (members.size() < layout.nodesPerRegion()) {
                 throw new IllegalArgumentException(
-                        "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set replicas = 1 and development = true"
-                                .formatted(layout.replicas(), layout.nodesPerRegion(), region, members.size()));
+                        "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set %s"
+                                .formatted(
+                                        layout.replicas(),
+                                        layout.nodesPerRegion(),
+                                        region,
+                                        members.size(),
+                                        layout.replicas() > 3
+                                                ? "replicas = 3"
+                                                : "replicas = 1 and development = true"));
             }
         });
     }
@@ -161,7 +169,7 @@ public final class Founding {
                 .toList();
     }
 
-    /** Followers are the next nodes of the region, or the nodes of the same rank in the next regions. */
+    /** Followers are the next nodes of the region, or the nodes of the same rank in the next regions and then the ones after those. */
     private List<ReplicaSet> seats(List<String> kernelRegions) {
         List<String> regions = List.copyOf(nodesByRegion.keySet());
         Map<String, Integer> dealt = new HashMap<>();
@@ -183,7 +191,12 @@ public final class Founding {
                         switch (layout.placement()) {
                             case REGION ->
                                 step == 0 ? around(membersOf(region), rank) : follower(region, rank + step, replicas);
-                            case SPREAD, SPREADING -> around(membersOf(around(regions, regionRank + step)), rank);
+                            case SPREAD, SPREADING -> {
+                                String there = around(regions, regionRank + step % Placement.SPREAD_REGIONS);
+                                yield step < Placement.SPREAD_REGIONS
+                                        ? around(membersOf(there), rank)
+                                        : follower(there, rank + 1, replicas);
+                            }
                         });
             }
             seats.add(new ReplicaSet(seats.size(), region, replicas, List.of()));
@@ -207,12 +220,13 @@ public final class Founding {
         return follower;
     }
 
-    /** The keepers are in as many regions as there are, so that the metadata outlives any one of three. */
+    /** The keepers are in as many regions as there are, so that the metadata outlives any one of three. Of two, the first has most. */
     private ReplicaSet keepers() {
         List<Integer> keepers = new ArrayList<>();
         for (int rank = 0; rank < layout.replicas(); rank++) {
             for (List<Integer> members : nodesByRegion.values()) {
-                if (rank < members.size() && keepers.size() < layout.replicas()) {
+                boolean mayHaveMore = rank < Placement.shareOfRegion(layout.replicas()) || members.contains(0);
+                if (rank < members.size() && keepers.size() < layout.replicas() && mayHaveMore) {
                     keepers.add(members.stream()
                             .filter(node -> !keepers.contains(node))
                             .filter(zones.mayJoin(

@@ -3,10 +3,14 @@ package dev.vatline.node.metadata;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.platform.wire.ClusterMap;
+import java.util.List;
 
-/** How a cluster spreads its kernels. Once it is founded the placement can change, and {@code kernelsPerNode} can rise. */
+/** How a cluster spreads its kernels. Once it is founded the placement can change, and the two counts can rise. */
 public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     public static final int MAX_KERNELS_PER_NODE = 64;
+
+    /** How many replicas a kernel can have. Two stop when either does, and five outlive no more than three: see journal/six-replicas.md. */
+    public static final List<Integer> COUNTS = List.of(1, 3, 6);
 
     private static final int MOST_KERNELS_UNASKED = 16;
     private static final long HEAP_BYTES_PER_KERNEL = 512 << 20;
@@ -39,8 +43,8 @@ public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     }
 
     /** How many nodes a region must have to hold a kernel. */
-    int nodesPerRegion() {
-        return placement == Placement.REGION ? replicas : 1;
+    public int nodesPerRegion() {
+        return placement == Placement.REGION ? replicas : Placement.shareOfRegion(replicas);
     }
 
     public void write(Encoder out) {

@@ -66,12 +66,12 @@ public record Zones(List<Member> nodes) {
     public Optional<String> ableToStop(ReplicaSet seat) {
         List<Integer> replicas = seat.replicas();
         return replicas.stream()
-                .filter(node -> replicas.size() > 1 && 2 * countBeside(node, replicas) > replicas.size())
+                .filter(node -> couldStop(countBeside(node, replicas), replicas.size()))
                 .map(node -> nodes.get(node).place())
                 .findFirst();
     }
 
-    /** A region in which the group's majority must share a zone, wherever its replicas go. */
+    /** A region in which half of the group must share a zone, wherever its replicas go. */
     public Optional<String> tooFewFor(ReplicaSet seat) {
         List<String> regions =
                 seat.replicas().stream().map(node -> nodes.get(node).region()).toList();
@@ -82,7 +82,7 @@ public record Zones(List<Member> nodes) {
                     int held = Math.min(Collections.frequency(regions, region), zones.size());
                     return held > 1
                             && areUsedIn(region)
-                            && 2 * Math.ceilDiv(held, Set.copyOf(zones).size()) > regions.size();
+                            && couldStop(Math.ceilDiv(held, Set.copyOf(zones).size()), regions.size());
                 })
                 .findFirst();
     }
@@ -114,6 +114,10 @@ public record Zones(List<Member> nodes) {
             count += nodes.get(node).sharesZoneWith(nodes.get(replica)) ? 1 : 0;
         }
         return count;
+    }
+
+    private static boolean couldStop(int together, int replicas) {
+        return together > 1 && 2 * together >= replicas;
     }
 
     private int fewestBeside(List<Integer> replicas, String region) {

@@ -223,7 +223,7 @@ class ConfigFileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             replicas = 3       | replica = 3             | :11: cluster.replica is not a setting
             replicas = 3       | replicas = "3"          | :11: cluster.replicas must be a whole number
-            replicas = 3       | replicas = 2            | :11: cluster.replicas must be 1 or 3
+            replicas = 3       | replicas = 2            | :11: cluster.replicas must be 1, 3 or 6
             replicas = 3       | placement = "far"       | :11: cluster.placement must be "region" or "spread"
             replicas = 3       | placement = "spread"    | :13: cluster.nodes cannot hold this cluster
             replicas = 3       | replicas = = 3          | :11: this is not valid TOML

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import java.util.Collections;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
@@ -36,6 +35,7 @@ import dev.vatline.simulator.network.Host;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Random faults aimed at the gate: replicas move away, are deleted and move back, maps come late, disks hang, and single
@@ -48,8 +47,7 @@ final class GateStorm {
     private GateStorm(long seed, int replicas, boolean isSpread) {
         random = new SplittableRandom(seed);
         int most = Math.max(replicas, 3);
-        group = new Group(
-                random.nextLong(), replicas, most + (isSpread ? 3 : 1 + random.nextInt(2)), LogTuning.TINY);
+        group = new Group(random.nextLong(), replicas, most + (isSpread ? 3 : 1 + random.nextInt(2)), LogTuning.TINY);
         if (isSpread) {
             group.dealToRegions(3);
         }
@@ -213,7 +211,8 @@ final class GateStorm {
         if (group.founders.size() == 6) {
             // Six need no operator, even if a second stays off and the rest lose power.
             keepers.stop(anyMachine());
-            List<Machine> running = group.machines.stream().filter(Machine::isUp).toList();
+            List<Machine> running =
+                    group.machines.stream().filter(Machine::isUp).toList();
             running.forEach(keepers::stop);
             running.forEach(keepers::start);
             group.commit(2);

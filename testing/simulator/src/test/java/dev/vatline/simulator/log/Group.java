@@ -68,7 +68,8 @@ final class Group {
     }
 
     void dealToRegions(int count) {
-        regions = machines.stream().map(machine -> "region " + machine.id % count).toList();
+        regions =
+                machines.stream().map(machine -> "region " + machine.id % count).toList();
     }
 
     Machine machine(int id) {

@@ -76,11 +76,32 @@ final class Keepers {
         List<Integer> wanted = new ArrayList<>(latest.wanted);
         while (wanted.size() < replicas) {
             int id = random.nextInt(group.machines.size());
-            if (!wanted.contains(id)) {
+            if (!wanted.contains(id) && hasRoom(wanted, id, replicas)) {
                 wanted.add(id);
             }
         }
         moveTo(wanted);
+    }
+
+    void shrinkTo(int replicas) {
+        List<Integer> wanted = new ArrayList<>();
+        for (int id : latest.wanted) {
+            if (wanted.size() < replicas && hasRoom(wanted, id, replicas)) {
+                wanted.add(id);
+            }
+        }
+        moveTo(wanted);
+    }
+
+    /** Whether a node's region, if there are any, has under a third of so many replicas. */
+    private boolean hasRoom(List<Integer> wanted, int id, int replicas) {
+        return group.regions.isEmpty()
+                || 3
+                                * wanted.stream()
+                                        .filter(other ->
+                                                group.regions.get(other).equals(group.regions.get(id)))
+                                        .count()
+                        < replicas;
     }
 
     /**

@@ -2,14 +2,13 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.log.raft.Packets;
-import dev.vatline.log.raft.Message;
-import java.util.BitSet;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.Storage;
 import dev.vatline.log.file.LogFiles;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.disk.Disk;
@@ -17,6 +16,7 @@ import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

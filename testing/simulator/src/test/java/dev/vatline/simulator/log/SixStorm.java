@@ -56,7 +56,7 @@ final class SixStorm {
                     machine -> machine.disk.setSyncNanos(200_000, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000));
             switch (group.wanted.size() == 3 ? -1 : random.nextInt(9)) {
                 case -1 -> changeSidesDuring(() -> keepers.growTo(6), 7);
-                case 0 -> changeSidesDuring(() -> keepers.moveTo(group.wanted.subList(0, 3)), 4);
+                case 0 -> changeSidesDuring(() -> keepers.shrinkTo(3), 4);
                 case 1, 2 -> changeSidesDuring(this::moveSome, 3);
                 case 3 -> changeSidesDuring(() -> {}, 0);
                 case 4 -> changeSidesDuring(this::silenceOne, 0);
@@ -149,7 +149,8 @@ final class SixStorm {
 
     /** Any two machines stay off, among restarts, power cuts, a move and an old disk. The other four must serve. */
     private void loseTwo() {
-        List<Machine> members = shuffled(group.wanted.stream().map(group::machine).toList());
+        List<Machine> members =
+                shuffled(group.wanted.stream().map(group::machine).toList());
         Copy old = copy(members.get(2));
         load(1 + random.nextInt(500));
         if (random.nextInt(3) == 0) {

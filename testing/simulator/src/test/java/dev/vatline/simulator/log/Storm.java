@@ -10,12 +10,9 @@ import dev.vatline.simulator.machine.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** One run of random faults under load, after which everything is healed and progress is demanded. */
@@ -63,7 +60,7 @@ final class Storm {
             commits.sent(message);
             if (aimer.sent(message, aim).isPresent()) {
                 aimAt(link);
-            } else if (message instanceof Message.Release && random.nextDouble() < aim / 100) {
+            } else if (isLeadersRelease(link, message) && random.nextDouble() < aim / 100) {
                 group.timeline.after(0, () -> forgetBehindLatePackets(group.machine(link.getFirst())));
             }
         };
@@ -158,6 +155,11 @@ final class Storm {
             case 15, 16 -> machine.disk.delaySyncs(random.nextLong(400_000_000));
             default -> machine.replica.wishes().setPreferredLeader(chosen.id);
         }
+    }
+
+    private static boolean isLeadersRelease(List<Integer> link, Message message) {
+        return message instanceof Message.Release
+                || (message instanceof Message.RoutedRelease routed && routed.leader() == link.getFirst());
     }
 
     /** Divides the group around the sender of a packet, which is then lost, or has any other fault follow at once. */

@@ -214,7 +214,8 @@ class SixReplicasTest {
         start(spread().replicas(6).tuning(Tuning.DEFAULT.withDeadAfterMillis(5000)));
         holder(1).destroy();
         int dead = world.nodes().indexOf(holder(1));
-        assertTwoInEachRegion(operator.await(reports -> seats(reports).noneMatch(seat -> seat.holders().contains(dead))));
+        assertTwoInEachRegion(operator.await(
+                reports -> seats(reports).noneMatch(seat -> seat.holders().contains(dead))));
 
         holder(0).destroy();
         holder(2).destroy();
@@ -322,8 +323,8 @@ class SixReplicasTest {
     }
 
     private AdminReply.Reports awaitSix() {
-        return operator.await(reports ->
-                new Health(reports).hasReplicas(6) && new Health(reports).problems().isEmpty());
+        return operator.await(reports -> new Health(reports).hasReplicas(6)
+                && new Health(reports).problems().isEmpty());
     }
 
     private static Stream<ReplicaSet> seats(AdminReply.Reports reports) {
