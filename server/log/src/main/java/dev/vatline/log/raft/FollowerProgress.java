@@ -16,6 +16,15 @@ public final class FollowerProgress {
     /** How far a follower may be behind and yet count as caught up. */
     private static final int LAG_TICKS = 5;
 
+    /** One that has said nothing for this long may be dead, and nobody's entries are sent through it. */
+    private static final int CARRIER_SILENCE_TICKS = 2;
+
+    /** One that fell behind while another passed it entries may be cut off from that one. It is sent its own for this long. */
+    private static final int ALONE_TICKS = 50;
+
+    /** A follower is not sent another's entries if it has this much more unacknowledged, so that its own window still bounds it. */
+    private static final long MOST_SHARED_LAG_BYTES = 1 << 20;
+
     private enum Mode {
         PROBING,
         STREAMING,
@@ -46,6 +55,12 @@ public final class FollowerProgress {
     private long silentTicks;
     private long steadyTicks;
     private int ticksToHeartbeat;
+    private int aloneTicksLeft;
+
+    /** The last index that went to it through another follower. */
+    private long forwardedIndex;
+
+    private boolean isForwardedSinceHeartbeat;
 
     FollowerProgress(int member, LeaderState leader, Log log) {
         this.member = member;
@@ -123,7 +138,12 @@ public final class FollowerProgress {
         return mode == Mode.STREAMING && sentIndex < log.lastIndex();
     }
 
-    /** Sends one packet of the next entries. It ends with the entry that brings it to the given size. */
+    /** Whether it has lately missed entries that another follower should have passed on. */
+    public boolean mayBeCutFromNeighbour() {
+        return aloneTicksLeft > 0;
+    }
+
+    /** Sends one packet of the next entries, perhaps to a companion too. It ends with the entry that brings it to the given size. */
     public void sendEntries(int packetBytes) {
         List<LogEntry> entries = new ArrayList<>();
         int bytes = 0;
@@ -132,10 +152,27 @@ public final class FollowerProgress {
             entries.add(log.entry(index));
             bytes += LogEntry.OVERHEAD_BYTES + entries.getLast().length();
         }
-        send(entries);
-        sentIndex += entries.size();
-        packets.add(new Unacknowledged(sentIndex, bytes));
-        unacknowledgedBytes += bytes;
+        FollowerProgress companion = leader.companionOf(this);
+        if (companion == null) {
+            send(sentIndex, entries);
+        } else {
+            // Always the same way round, so that one packet does not overtake another.
+            FollowerProgress carrier = member < companion.member ? this : companion;
+            FollowerProgress other = member < companion.member ? companion : this;
+            leader.sendShared(carrier, other, log.position(sentIndex), entries);
+            carrier.ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
+            other.forwardedIndex = sentIndex + entries.size();
+            other.isForwardedSinceHeartbeat = true;
+            companion.noteSent(entries.size(), bytes);
+        }
+        noteSent(entries.size(), bytes);
+    }
+
+    boolean isInStepWith(FollowerProgress other) {
+        return sentIndex == other.sentIndex
+                && mayShare()
+                && other.mayShare()
+                && other.unacknowledgedBytes - unacknowledgedBytes < MOST_SHARED_LAG_BYTES;
     }
 
     void tick() {
@@ -147,9 +184,13 @@ public final class FollowerProgress {
         if (mode == Mode.STREAMING && isSilent()) {
             probe(syncedIndex);
         } else if (--ticksToHeartbeat <= 0) {
-            send(List.of());
+            // A heartbeat goes straight, and must not look like a gap if it overtakes entries that do not.
+            send(isForwardedSinceHeartbeat ? syncedIndex : sentIndex, List.of());
+            isForwardedSinceHeartbeat = false;
         }
         steadyTicks = mode == Mode.STREAMING && syncedIndex >= owedIndex() ? steadyTicks + 1 : 0;
+        boolean hasMissedForwarded = steadyTicks == 0 && syncedIndex < forwardedIndex;
+        aloneTicksLeft = hasMissedForwarded ? ALONE_TICKS : Math.max(0, aloneTicksLeft - 1);
     }
 
     void heard() {
@@ -206,7 +247,7 @@ public final class FollowerProgress {
         mode = Mode.PROBING;
         probeEpoch = epoch;
         syncedIndex = Math.min(syncedIndex, index);
-        send(List.of());
+        send(sentIndex, List.of());
     }
 
     private void goBack(long index) {
@@ -216,8 +257,18 @@ public final class FollowerProgress {
         unacknowledgedBytes = 0;
     }
 
-    private void send(List<LogEntry> entries) {
-        leader.send(member, epoch, log.position(Math.max(sentIndex, log.base().index())), entries);
+    private boolean mayShare() {
+        return mode == Mode.STREAMING && steadyTicks > 0 && silentTicks < CARRIER_SILENCE_TICKS && aloneTicksLeft == 0;
+    }
+
+    private void noteSent(int entries, int bytes) {
+        sentIndex += entries;
+        packets.add(new Unacknowledged(sentIndex, bytes));
+        unacknowledgedBytes += bytes;
+    }
+
+    private void send(long previousIndex, List<LogEntry> entries) {
+        leader.send(member, epoch, log.position(Math.max(previousIndex, log.base().index())), entries);
         ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
     }
 }

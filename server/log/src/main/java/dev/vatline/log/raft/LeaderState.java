@@ -1,5 +1,6 @@
 package dev.vatline.log.raft;
 
+import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
@@ -215,6 +216,27 @@ public final class LeaderState {
         if (!hasEnded && disk.isHardStateSynced()) {
             peers.send(member, new Append(term, epoch, previous, commitIndex, neededAfter, entries));
         }
+    }
+
+    /** Sends entries to one follower, which passes them on to the other. */
+    void sendShared(FollowerProgress carrier, FollowerProgress other, LogPosition previous, List<LogEntry> entries) {
+        if (!hasEnded && disk.isHardStateSynced()) {
+            Append append = new Append(term, carrier.epoch(), previous, commitIndex, neededAfter, entries);
+            peers.send(carrier.member(), new SharedAppend(other.member(), other.epoch(), append));
+        }
+    }
+
+    /** Another follower in the same distant region that can share this one's next packet, so that it crosses once. Only in a fixed group. */
+    @Nullable
+    FollowerProgress companionOf(FollowerProgress follower) {
+        if (log.members().isFixed() && areApart.test(self, follower.member())) {
+            for (FollowerProgress other : followers) {
+                if (!other.equals(follower) && !areApart.test(follower.member(), other.member()) && follower.isInStepWith(other)) {
+                    return other;
+                }
+            }
+        }
+        return null;
     }
 
     /** How far two regions have the log. During a move, two of three voters can be in one. */

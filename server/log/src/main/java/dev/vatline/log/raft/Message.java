@@ -25,6 +25,18 @@ public sealed interface Message {
     record Append(int term, int epoch, LogPosition previous, long commitIndex, long neededAfter, List<LogEntry> entries)
             implements Message {}
 
+    /** Entries for two followers in one distant region. The receiver passes them on to the other, under that one's epoch. */
+    record SharedAppend(int other, int otherEpoch, Append append) implements Message {
+        public ForwardedAppend forwarded(int leader) {
+            return new ForwardedAppend(
+                    leader,
+                    new Append(append.term, otherEpoch, append.previous, append.commitIndex, append.neededAfter, append.entries));
+        }
+    }
+
+    /** A leader's entries, from another follower. They are taken as if they had come straight, and the answer goes to the leader. */
+    record ForwardedAppend(int leader, Append append) implements Message {}
+
     /** A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}. */
     record Appended(int term, int epoch, long matchedIndex, long syncedIndex, Readiness readiness) implements Message {}
 

@@ -1,5 +1,7 @@
 package dev.vatline.log.raft;
 
+import dev.vatline.log.raft.Message.ForwardedAppend;
+import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -33,7 +35,9 @@ public final class Packets {
 
     public static byte[] encode(Message message) {
         Encoder out = switch (message) {
-            case Append append -> encode(append);
+            case Append append -> encode(append, start(0));
+            case SharedAppend(int other, int otherEpoch, Append append) -> encode(append, start(13).number(other).number(otherEpoch));
+            case ForwardedAppend(int leader, Append append) -> encode(append, start(14).number(leader));
             case Appended(int term, int epoch, long matched, long synced, Readiness readiness) ->
                 start(1).number(term)
                         .number(epoch)
@@ -119,12 +123,14 @@ public final class Packets {
             case 12 ->
                 new RoutedRelease(
                         in.count(), in.list(from -> new Stop(from.count(), from.number())), decodeRelease(in));
+            case 13 -> new SharedAppend(in.count(), in.count(), decodeAppend(in));
+            case 14 -> new ForwardedAppend(in.count(), decodeAppend(in));
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }
 
-    private static Encoder encode(Append append) {
-        Encoder out = start(0).number(append.term()).number(append.epoch());
+    private static Encoder encode(Append append, Encoder out) {
+        out.number(append.term()).number(append.epoch());
         append.previous().encode(out).number(append.commitIndex()).number(append.neededAfter());
         return encode(append.entries(), out);
     }
