@@ -268,7 +268,8 @@ public final class FollowerProgress {
     }
 
     private void send(long previousIndex, List<LogEntry> entries) {
-        leader.send(member, epoch, log.position(Math.max(previousIndex, log.base().index())), entries);
+        leader.send(
+                member, epoch, log.position(Math.max(previousIndex, log.base().index())), entries);
         ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
     }
 }

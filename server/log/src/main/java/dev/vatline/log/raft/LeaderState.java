@@ -1,10 +1,10 @@
 package dev.vatline.log.raft;
 
-import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.log.raft.Message.TakeOver;
 import java.util.ArrayList;
 import java.util.List;
@@ -231,7 +231,9 @@ public final class LeaderState {
     FollowerProgress companionOf(FollowerProgress follower) {
         if (log.members().isFixed() && areApart.test(self, follower.member())) {
             for (FollowerProgress other : followers) {
-                if (!other.equals(follower) && !areApart.test(follower.member(), other.member()) && follower.isInStepWith(other)) {
+                if (!other.equals(follower)
+                        && !areApart.test(follower.member(), other.member())
+                        && follower.isInStepWith(other)) {
                     return other;
                 }
             }

@@ -30,7 +30,13 @@ public sealed interface Message {
         public ForwardedAppend forwarded(int leader) {
             return new ForwardedAppend(
                     leader,
-                    new Append(append.term, otherEpoch, append.previous, append.commitIndex, append.neededAfter, append.entries));
+                    new Append(
+                            append.term,
+                            otherEpoch,
+                            append.previous,
+                            append.commitIndex,
+                            append.neededAfter,
+                            append.entries));
         }
     }
 

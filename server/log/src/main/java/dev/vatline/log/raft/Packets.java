@@ -1,7 +1,5 @@
 package dev.vatline.log.raft;
 
-import dev.vatline.log.raft.Message.ForwardedAppend;
-import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -9,6 +7,7 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
+import dev.vatline.log.raft.Message.ForwardedAppend;
 import dev.vatline.log.raft.Message.Loan;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
@@ -16,6 +15,7 @@ import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.RoutedRelease;
 import dev.vatline.log.raft.Message.RoutedRelease.Stop;
+import dev.vatline.log.raft.Message.SharedAppend;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Message.TakeOver;
@@ -36,8 +36,10 @@ public final class Packets {
     public static byte[] encode(Message message) {
         Encoder out = switch (message) {
             case Append append -> encode(append, start(0));
-            case SharedAppend(int other, int otherEpoch, Append append) -> encode(append, start(13).number(other).number(otherEpoch));
-            case ForwardedAppend(int leader, Append append) -> encode(append, start(14).number(leader));
+            case SharedAppend(int other, int otherEpoch, Append append) ->
+                encode(append, start(13).number(other).number(otherEpoch));
+            case ForwardedAppend(int leader, Append append) ->
+                encode(append, start(14).number(leader));
             case Appended(int term, int epoch, long matched, long synced, Readiness readiness) ->
                 start(1).number(term)
                         .number(epoch)

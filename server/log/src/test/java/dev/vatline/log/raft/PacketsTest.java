@@ -31,7 +31,9 @@ final class PacketsTest {
                                     MEMBERS.encode(new Encoder()).finish()))),
             new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2)),
             new Message.RoutedRelease(
-                    3, List.of(new Message.RoutedRelease.Stop(700, -9)), new Message.Release(new LogPosition(302, 5), 7, List.of(new byte[3]))),
+                    3,
+                    List.of(new Message.RoutedRelease.Stop(700, -9)),
+                    new Message.Release(new LogPosition(302, 5), 7, List.of(new byte[3]))),
             new Message.SharedAppend(700, 4, new Message.Append(5, 2, new LogPosition(302, 5), 300, 200, List.of())),
             new Message.ForwardedAppend(700, new Message.Append(5, 4, new LogPosition(302, 5), 300, 200, List.of())),
             new Message.Release(new LogPosition(302, 5), -7, List.of(new byte[] {1, 2}, new byte[0])),
