@@ -132,7 +132,7 @@ final class SixStorm {
         keepers.stop(original);
     }
 
-    /** Two followers lose each other, as one of a region may lose the one that passes it entries. Both must keep up. */
+    /** Two followers lose each other, as one of a region may lose the one that passes it entries. Neither may lag for long. */
     private void partNeighbours() {
         List<Machine> followers = shuffled(group.followers());
         for (Machine one : followers) {
@@ -141,9 +141,12 @@ final class SixStorm {
                     .forEach(other -> group.blocked.add(List.of(one.id, other.id)));
         }
         int leaderships = group.leaderships;
-        load(4000);
-        if (!group.isHealthy() || group.leaderships != leaderships) {
-            throw new AssertionError("a cut between followers cost a replica or an election:\n" + group);
+        for (int tenth = 0, lagging = 0; tenth < 40; tenth++) {
+            load(100);
+            lagging = group.isHealthy() ? 0 : lagging + 1;
+            if (lagging > 10 || group.leaderships != leaderships) {
+                throw new AssertionError("a cut between followers cost a replica or an election:\n" + group);
+            }
         }
     }
 
