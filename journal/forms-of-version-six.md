@@ -13,6 +13,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `Space.OWNED_FAILURES`, the frame `Failed`, an owner in `Unseen`, `Observe` or a watcher's ticket, and `Answer.repeated` | `Failures.ownerFor` gives no owner at 5. |
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
 | `Space.CROWDED_ALARMS`, and the task `CROWD` | `Alarms.isCrowded` |
+| The change `Rate`, and a token with a rate | `TokenChanges.limit` |
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |

@@ -36,7 +36,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline token}. A secret is made here and written to a private file. The cluster gets only its digest. */
-@Command(name = "token", description = "Create, list, widen, replace and revoke the tokens that clients connect with.")
+@Command(
+        name = "token",
+        description = "Create, list, widen, limit, replace and revoke the tokens that clients connect with.")
 public final class TokenCommand {
     private static final String FILE = "A new file for the secret, which only you can read.";
 
@@ -51,7 +53,8 @@ public final class TokenCommand {
             List<String> names,
             List<String> methods,
             @Nullable String expires,
-            boolean suspended) {}
+            boolean suspended,
+            @Nullable Integer callsPerSecond) {}
 
     /** The options that give rights. */
     static final class Rights {
@@ -167,6 +170,23 @@ public final class TokenCommand {
                         + token.grant().describe() + "."));
     }
 
+    @Command(name = "limit", description = "Limit the calls that all of a holder's tokens make at each node.")
+    void limit(
+            @Parameters(paramLabel = "HOLDER") String holder,
+            @Option(names = "--rate", paramLabel = "RATE", required = true, description = "Such as 500/s, or none.")
+                    String rate,
+            @Mixin Operator operator) {
+        if (!rate.matches("none|\\d{1,9}/s")) {
+            throw new IllegalArgumentException("--rate must be a number of calls a second, such as 500/s, or none");
+        }
+        Optional<Integer> calls =
+                rate.equals("none") ? Optional.empty() : Optional.of(Integer.parseInt(rate.replace("/s", "")));
+        operator.amend(new MetadataChange.Rate(holder, calls));
+        System.out.println("The holder " + holder
+                + calls.map(most -> " may now make " + most + " calls a second at each node.")
+                        .orElse(" now has no rate."));
+    }
+
     private static List<String> patterns(List<String> names) {
         List<String> patterns = names.stream().map(String::strip).toList();
         for (String pattern : patterns) {
@@ -207,16 +227,18 @@ public final class TokenCommand {
                                 ? null
                                 : Instant.ofEpochSecond(token.expiryMillis() / 1000)
                                         .toString(),
-                        holders.suspend(token)))
+                        holders.suspend(token),
+                        token.callsPerSecond().orElse(null)))
                 .toList();
-        Columns columns = new Columns("NAME", "HOLDER", "ROLES", "NAMES", "METHODS", "EXPIRES");
+        Columns columns = new Columns("NAME", "HOLDER", "ROLES", "NAMES", "METHODS", "EXPIRES", "RATE");
         rows.forEach(row -> columns.add(
                 row.name + (row.suspended ? " (suspended)" : ""),
                 row.holder,
                 String.join(",", row.roles),
                 String.join(",", row.names),
                 String.join(",", row.methods),
-                row.expires));
+                row.expires,
+                row.callsPerSecond == null ? null : row.callsPerSecond + "/s"));
         out.accept(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
         if (!(map instanceof AdminReply.Chartered)) {
             throw new IllegalStateException("this is one node's copy, which may be old: the map did not answer");
@@ -315,7 +337,8 @@ public final class TokenCommand {
                         + file + ". Delete that if `vatline token list` lacks it: " + failure.getMessage());
             }
             if (map instanceof AdminReply.Chartered chartered
-                    && chartered.metadata().tokens().contains(token)) {
+                    && chartered.metadata().tokens().stream()
+                            .anyMatch(known -> known.digest().equals(token.digest()))) {
                 throw new IllegalStateException("the token " + token.name() + " exists, and its secret is in " + file
                         + ", but it is not confirmed: " + failure.getMessage());
             }

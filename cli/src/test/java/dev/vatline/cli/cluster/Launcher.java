@@ -11,14 +11,14 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A packaged launcher, run in a folder that is also where it keeps its state. */
-record Launcher(Path script, Path folder) {
-    record Ran(int exitCode, String output) {
+public record Launcher(Path script, Path folder) {
+    public record Ran(int exitCode, String output) {
         JsonNode json() {
             return new JsonMapper().readTree(output.lines().toList().getLast());
         }
     }
 
-    static Launcher packaged(Path folder) {
+    public static Launcher packaged(Path folder) {
         return new Launcher(Path.of(System.getProperty("vatline.launcher")), folder);
     }
 
@@ -32,7 +32,7 @@ record Launcher(Path script, Path folder) {
         return new Ran(process.waitFor(), output);
     }
 
-    Ran succeed(String line) throws IOException, InterruptedException {
+    public Ran succeed(String line) throws IOException, InterruptedException {
         Ran ran = run(line);
         assertThat(ran.exitCode).as("%s:%n%s", line, ran.output).isZero();
         return ran;

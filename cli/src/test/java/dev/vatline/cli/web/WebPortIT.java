@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.bench.web.RpcSocket;
+import dev.vatline.cli.cluster.Launcher;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -18,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -94,6 +97,35 @@ class WebPortIT {
                 .redirectErrorStream(true)
                 .start();
         assertThat(new String(curl.getInputStream().readAllBytes(), UTF_8)).isEqualTo("{\"result\":\"play-2\"}\n");
+    }
+
+    /** It posts until it is refused, however long that takes. */
+    @Test
+    void aPostOverItsHoldersRateIsRefusedAndSaysWhenToRetry(@TempDir Path folder) throws Exception {
+        Launcher vatline = Launcher.packaged(folder);
+        String to = " --connect " + node(0).address() + " --authority "
+                + cluster.operatorOptions().authority() + " --token-file " + cluster.tokenFile();
+        vatline.succeed("token create slow slow.token --names play-*" + to);
+        vatline.succeed("token limit slow --rate 1/s" + to);
+        assertThat(vatline.succeed("token list" + to).output()).contains("1/s");
+        String secret = Files.readString(folder.resolve("slow.token")).strip();
+
+        for (boolean isKeyed : List.of(false, true)) {
+            HttpResponse<String> response;
+            do {
+                HttpRequest.Builder request = HttpRequest.newBuilder(
+                                node(0).web().resolve("/call"))
+                        .header("Authorization", "Bearer " + secret)
+                        .POST(ofString("{\"vat\": \"play-0\", \"method\": \"name\", \"arguments\": []}"));
+                response = http.send(
+                        (isKeyed ? request.header("Idempotency-Key", "slow") : request).build(),
+                        HttpResponse.BodyHandlers.ofString());
+            } while (response.statusCode() == 200);
+
+            assertThat(response.statusCode()).isEqualTo(429);
+            assertThat(response.headers().firstValue("Retry-After")).contains("1");
+            assertThat(response.body()).contains("OverRate", isKeyed ? "UNKNOWN" : "NOT_RUN");
+        }
     }
 
     @Test

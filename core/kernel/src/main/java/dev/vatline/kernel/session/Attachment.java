@@ -35,6 +35,12 @@ final class Attachment {
 
     int takenMessages;
 
+    /** Whether that request was stopped by its principal's rate instead. */
+    boolean isOverRate;
+
+    /** The last request that its rate has counted. */
+    long countedRequest;
+
     boolean isOver;
     boolean isGreeted;
 

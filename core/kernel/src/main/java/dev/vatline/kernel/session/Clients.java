@@ -66,13 +66,15 @@ public final class Clients {
         }
     }
 
-    /** Returns false if a request in it lacks memory. The same packet must then come again. */
+    /** Returns false if a request in it lacks memory, or is over its rate. The same packet must then come again. */
     public boolean receive(long connection, byte[] packet) {
         Attachment attachment = connections.get(connection);
         if (attachment == null || attachment.isOver) {
             return true;
         }
-        if (!requests.claims(attachment, attachment.awaitedHeapBytes)) {
+        attachment.isOverRate =
+                attachment.isOverRate && !attachment.principal.rate().hasRecovered();
+        if (attachment.isOverRate || !requests.claims(attachment, attachment.awaitedHeapBytes)) {
             return false;
         }
         Part part = PartPackets.decode(packet);
@@ -84,7 +86,7 @@ public final class Clients {
         List<FromClient> messages = FromClient.decode(in);
         for (; attachment.takenMessages < messages.size() && !attachment.isOver; attachment.takenMessages++) {
             receive(attachment, messages.get(attachment.takenMessages));
-            if (attachment.awaitedHeapBytes > 0) {
+            if (attachment.awaitedHeapBytes > 0 || attachment.isOverRate) {
                 return false;
             }
         }
@@ -167,6 +169,12 @@ public final class Clients {
     }
 
     private void run(Attachment attachment, Session session, FromClient.Request request) {
+        if (attachment.countedRequest < request.sequence()
+                && !attachment.principal.rate().admits(request.acts())) {
+            attachment.isOverRate = true;
+            return;
+        }
+        attachment.countedRequest = request.sequence();
         Outcome.Failure cut = requests.cut(session, request);
         if (cut == null) {
             requests.run(session, attachment, request);

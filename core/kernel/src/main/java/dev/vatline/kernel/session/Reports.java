@@ -82,7 +82,11 @@ public final class Reports {
             long givenBytes = report(
                     attachment,
                     session.savedRequest,
-                    waitMillis > 0 ? 0 : charges.allowanceOf(id),
+                    waitMillis > 0
+                            ? 0
+                            : Math.min(
+                                    charges.allowanceOf(id),
+                                    attachment.principal.rate().windowBytes()),
                     isBulk ? Math.min(allowedBytes, bulkBytes) : allowedBytes,
                     outputs);
             sharedBytes -= givenBytes;

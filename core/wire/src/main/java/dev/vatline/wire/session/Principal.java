@@ -14,8 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param isDeniedReference whether a message to a host asks for a reference that it may not have
  */
 public record Principal(
-        String name, byte[] grant, Function<Value, @Nullable String> objection, Predicate<Value> isDeniedReference) {
+        String name,
+        byte[] grant,
+        Function<Value, @Nullable String> objection,
+        Predicate<Value> isDeniedReference,
+        CallRate rate) {
     public Principal(String name, byte[] grant) {
-        this(name, grant, _ -> null, _ -> false);
+        this(name, grant, _ -> null, _ -> false, CallRate.UNLIMITED);
     }
 }

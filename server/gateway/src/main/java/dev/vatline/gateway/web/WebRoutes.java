@@ -1,5 +1,6 @@
 package dev.vatline.gateway.web;
 
+import dev.vatline.node.access.Rates;
 import dev.vatline.runtime.Grant;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class WebRoutes {
     }
 
     private final List<Route> routes = new ArrayList<>();
+    private final Rates rates = new Rates(System::nanoTime);
 
     /** It answers HEAD too. */
     public void get(String path, Access access, Handler handler) {
@@ -33,9 +35,9 @@ public final class WebRoutes {
         routes.add(new Route(HttpMethod.POST, path, access, bodyBytes, false, handler));
     }
 
-    /** A POST for any token, that pages of other origins may make too. */
+    /** A POST for any token, that pages of other origins may make too. It counts toward its holder's rate. */
     public void sharedPost(String path, int bodyBytes, Handler handler) {
-        routes.add(new Route(HttpMethod.POST, path, Access.ANY_TOKEN, bodyBytes, true, handler));
+        routes.add(new Route(HttpMethod.POST, path, Access.ANY_TOKEN, bodyBytes, true, new RateGuard(rates, handler)));
     }
 
     /** The same for a GET. */

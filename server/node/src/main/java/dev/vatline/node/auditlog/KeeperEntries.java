@@ -178,6 +178,8 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                 List.of("token create", token.name(), token.grant().describe());
             case MetadataChange.Widen it ->
                 List.of("token widen", it.more().holder(), it.more().describe());
+            case MetadataChange.Rate(String holder, Optional<Integer> rate) ->
+                List.of("token limit", holder, rate.map(calls -> calls + "/s").orElse("none"));
             case MetadataChange.Limit(Quota(String vats, long bytes)) ->
                 List.of("quota", Labels.printable(vats), bytes == 0 ? "removed" : bytes + " bytes");
             case MetadataChange.Raise(int version, Optional<List<String>> vouched, var _) ->

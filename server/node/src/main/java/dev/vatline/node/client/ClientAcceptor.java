@@ -1,6 +1,7 @@
 package dev.vatline.node.client;
 
 import dev.vatline.kernel.flow.Pings;
+import dev.vatline.node.access.Rates;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -32,6 +33,8 @@ public final class ClientAcceptor implements Acceptor {
     /** Past its limit a node takes this many connections of each token that has a role. They can have no session. */
     private static final int SPARE_PLACES = 16;
 
+    final Rates rates;
+
     private final Self self;
     private final List<LoopClients> loops;
     private final Capacity capacity;
@@ -47,6 +50,7 @@ public final class ClientAcceptor implements Acceptor {
         this.capacity = capacity;
         this.tokens = tokens;
         this.operators = operators;
+        rates = new Rates(() -> loops.getFirst().loop.steadyNanos());
     }
 
     @Override

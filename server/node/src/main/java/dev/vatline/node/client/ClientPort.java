@@ -217,7 +217,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     @Override
     public void serve(KernelDriver driver) {
         if (stage instanceof Waiting waiting) {
-            long number = driver.connect(this, token.principal(), home.loop.steadyMillis() - welcomedMillis);
+            long number = driver.connect(
+                    this, token.principal(acceptor.rates.of(token)), home.loop.steadyMillis() - welcomedMillis);
             // A kernel that failed just then has already detached this client.
             if (stage instanceof Waiting) {
                 stage = new Attached(driver, number);

@@ -70,6 +70,7 @@ final class Amender {
             case MetadataChange.Rekey(String oldDigest, String digest) -> amender.tokens.rekey(oldDigest, digest);
             case MetadataChange.Issue(Token token) -> amender.tokens.issue(token);
             case MetadataChange.Widen widen -> amender.tokens.widen(widen.more());
+            case MetadataChange.Rate rate -> amender.tokens.limit(rate.holder(), rate.callsPerSecond());
             case MetadataChange.Revoke(String name) -> amender.tokens.revoke(name);
             case MetadataChange.Abandon(List<Integer> kernels, String region) -> {
                 amender.abandon(kernels);

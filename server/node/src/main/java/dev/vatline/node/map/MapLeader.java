@@ -332,6 +332,7 @@ public final class MapLeader {
                     MetadataChange.Rekey _,
                     MetadataChange.Issue _,
                     MetadataChange.Widen _,
+                    MetadataChange.Rate _,
                     MetadataChange.Revoke _,
                     MetadataChange.Repaired _,
                     MetadataChange.Keep _,

@@ -102,6 +102,7 @@ final class SecondRegion {
                     MetadataChange.Rekey _,
                     MetadataChange.Issue _,
                     MetadataChange.Widen _,
+                    MetadataChange.Rate _,
                     MetadataChange.Revoke _ -> false;
         };
     }

@@ -1,6 +1,8 @@
 package dev.vatline.node.map;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Holders;
+import dev.vatline.node.access.Rates;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.map.Amender.Objection;
@@ -9,6 +11,8 @@ import dev.vatline.node.metadata.Founding;
 import dev.vatline.node.metadata.Labels;
 import dev.vatline.runtime.Grant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Issues, widens and revokes tokens, so that all of a {@linkplain Holders holder's} have every right that it has had. */
 record TokenChanges(MetadataDraft draft) {
@@ -26,7 +30,12 @@ record TokenChanges(MetadataDraft draft) {
         }
     }
 
-    void issue(Token token) throws Objection {
+    /** A new token has its holder's rate. */
+    void issue(Token asked) throws Objection {
+        Token token = asked.withRate(draft.tokens.stream()
+                .filter(other -> other.isOf(asked.grant().holder()))
+                .findFirst()
+                .flatMap(Token::callsPerSecond));
         Amender.requireLabel("a token's name", token.name());
         Amender.requireLabel("a token's holder", token.grant().holder());
         if (draft.tokens.contains(token)) {
@@ -57,18 +66,35 @@ record TokenChanges(MetadataDraft draft) {
             throw new Objection("the token has been revoked or replaced");
         }
         draft.tokens.replaceAll(token -> token.digest().equals(oldDigest)
-                ? new Token(token.name(), digest, token.grant(), token.expiryMillis())
+                ? new Token(token.name(), digest, token.grant(), token.expiryMillis(), token.callsPerSecond())
                 : token);
     }
 
     void widen(Grant more) throws Objection {
-        Grant rights = new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder());
-        if (rights == null || draft.tokens.stream().noneMatch(token -> token.isOf(more.holder()))) {
-            throw new Objection("no token has the holder %s".formatted(Labels.printable(more.holder())));
-        }
+        requireHolder(more.holder());
+        Grant rights = Objects.requireNonNull(new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder()));
         Grant wider = rights.with(more);
         requireSmall(wider);
         draft.tokens.replaceAll(token -> token.isOf(more.holder()) ? token.withGrant(wider) : token);
+    }
+
+    void limit(String holder, Optional<Integer> callsPerSecond) throws Objection {
+        if (draft.clusterVersion < Versions.V6) {
+            throw new Objection("a rate needs cluster version 6");
+        }
+        if (callsPerSecond
+                .filter(rate -> rate < 1 || rate > Rates.MOST_CALLS_PER_SECOND)
+                .isPresent()) {
+            throw new Objection("a rate is from 1 to %d calls a second".formatted(Rates.MOST_CALLS_PER_SECOND));
+        }
+        requireHolder(holder);
+        draft.tokens.replaceAll(token -> token.isOf(holder) ? token.withRate(callsPerSecond) : token);
+    }
+
+    private void requireHolder(String holder) throws Objection {
+        if (draft.tokens.stream().noneMatch(token -> token.isOf(holder))) {
+            throw new Objection("no token has the holder %s".formatted(Labels.printable(holder)));
+        }
     }
 
     void revoke(String name) throws Objection {

@@ -91,6 +91,9 @@ public sealed interface MetadataChange {
     /** Gives all of a holder's tokens these rights, and every other that it has had. */
     record Widen(Grant more) implements MetadataChange {}
 
+    /** Gives all of a holder's tokens a rate, or none. It needs version 6. */
+    record Rate(String holder, Optional<Integer> callsPerSecond) implements MetadataChange {}
+
     /** Gives a token from before 0.4.0 a new secret, and ends its old one. Only that token can ask, from cluster version 6. */
     record Rekey(String oldDigest, String digest) implements MetadataChange {}
 

@@ -1,0 +1,16 @@
+# A holder's rate
+
+**The problem.** One bank submitted 30,000 payments, and another bank's payments went from 0.6 s to 15.5 s. An operator had no way to slow the first.
+
+| Choice | Options | Why |
+|---|---|---|
+| What is counted together | The cluster, **a node**, a kernel or a session | One count for the cluster needs a round trip between regions, or leases that a cut-off node cannot renew. A count for each session is defeated by opening more. |
+| Where the rate is kept | In the grant, or **beside it in the token** | A grant's bytes travel with calls to hosts, and a holder's rights can only widen. A changed token already makes its clients connect again. |
+| How a session waits | Only by the window that its client is told, or **by leaving its packet unread** | A window counts bytes, and a client could ignore it. The wait is the one that a request has for memory. The window is narrowed too, since acknowledgments wait behind requests. |
+| A request with many calls | Split it, refuse it, or **let it run up a debt** | It must be saved whole, and a rate only delays. |
+| The certainty of a 429 with a key | `NOT_RUN` or **`UNKNOWN`** | The first attempt with that key may have run, so `NOT_RUN` could make a caller pay twice. A 503 has the same rule. |
+
+The web port has a count of its own, which only decides on 429. What it lets through is counted again in its session, which bounds a batch or a chain that has many calls.
+Tickets are not counted there, or a POST with no key would cost three calls.
+
+`RatesTest` has sessions under crashes, resets and partitions, with a tally that refuses any call out of order. `WebPortIT` has the 429.

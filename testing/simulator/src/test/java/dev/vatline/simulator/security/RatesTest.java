@@ -1,0 +1,160 @@
+package dev.vatline.simulator.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Promise;
+import dev.vatline.base.Versions;
+import dev.vatline.client.Client;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.platform.wire.TokenKey;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Operator;
+import dev.vatline.simulator.node.Traffic;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A holder's rate delays its sessions, and nothing else. A tally refuses a call that is repeated or out of order. */
+class RatesTest {
+    private World world;
+    private Operator operator;
+    private Client admin;
+
+    @Test
+    void aHoldersSessionsShareItsRateAndOthersAreNotDelayed() {
+        start(World.plan());
+        issue("ann");
+        limit(100);
+        issue("second");
+        long startNanos = world.nowNanos();
+        List<Promise<Long>> first = count(connect("ann"), 500);
+        List<Promise<Long>> second = count(connect("second"), 500);
+
+        assertThat(admin.await(count(admin, 1000).getLast())).isEqualTo(1000);
+        assertThat(secondsSince(startNanos)).isLessThan(2);
+        world.runUntil(() -> first.getLast().isSettled() && second.getLast().isSettled());
+        assertThat(secondsSince(startNanos)).isBetween(8.9, 11.0);
+        assertThat(first).allMatch(Promise::succeeded);
+        assertThat(second).allMatch(Promise::succeeded);
+    }
+
+    @Test
+    void aLargeRequestGoesAtOnceAndTheNextWaitsForItWithoutLosingItsSession() {
+        start(World.plan());
+        issue("ann");
+        limit(1);
+        Client client = connect("ann");
+        Traffic.Tally tally = client.await(client.lookup(newTally(), Traffic.Tally.class));
+        world.run(Duration.ofSeconds(2));
+        long startNanos = world.nowNanos();
+
+        client.await(client.together(() ->
+                        LongStream.rangeClosed(1, 200).mapToObj(tally::count).toList())
+                .getLast());
+        assertThat(secondsSince(startNanos)).isLessThan(1);
+        assertThat(client.await(tally.count(201))).isEqualTo(201);
+        assertThat(secondsSince(startNanos)).isBetween(198.0, 201.0);
+    }
+
+    @Test
+    void removingARateFreesTheCallsThatWait() {
+        start(World.plan());
+        issue("ann");
+        limit(1);
+        Client client = connect("ann");
+        List<Promise<Long>> calls = count(client, 1000);
+        world.run(Duration.ofSeconds(5));
+        long startNanos = world.nowNanos();
+
+        operator.amend(new MetadataChange.Rate("ann", Optional.empty()));
+
+        assertThat(client.await(calls.getLast())).isEqualTo(1000);
+        assertThat(secondsSince(startNanos)).isLessThan(3);
+    }
+
+    /** Each new leader's node allows one more second's worth. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void delayedCallsRunOnceAndInOrderThroughFaults(long seed) {
+        start(World.plan().seed(seed).nodesPerRegion(3).replicas(3));
+        issue("ann");
+        limit(50);
+        Client client = connect("ann");
+        List<Promise<Long>> calls = count(client, 1500);
+        long startNanos = world.nowNanos();
+
+        var _ = world.injectFaults(Set.of(Fault.CRASH, Fault.RESET, Fault.PARTITION), Duration.ofSeconds(3));
+        world.run(Duration.ofSeconds(20));
+        world.heal();
+
+        assertThat(client.await(calls.getLast())).isEqualTo(1500);
+        assertThat(calls).allMatch(Promise::succeeded);
+        assertThat(secondsSince(startNanos)).isGreaterThan(25);
+    }
+
+    @Test
+    void aRateNeedsVersionSixAHolderAndAPositiveNumber() {
+        start(World.plan().clusterVersion(Versions.V5));
+        issue("ann");
+        assertThat(refusalOf("ann", 5)).contains("needs cluster version 6");
+
+        start(World.plan());
+        issue("ann");
+        assertThat(refusalOf("ann", 0)).contains("from 1 to");
+        assertThat(refusalOf("bob", 5)).contains("no token has the holder bob");
+    }
+
+    private void start(Plan plan) {
+        world = plan.regions("east").start();
+        operator = new Operator(world, "east");
+        admin = world.client("east");
+    }
+
+    private void issue(String name) {
+        Grant grant = new Grant("ann", false, Grant.ALL);
+        operator.amend(new MetadataChange.Issue(new Token(name, Tokens.digest(TokenKey.PREFIX + name), grant)));
+    }
+
+    private void limit(int callsPerSecond) {
+        operator.amend(new MetadataChange.Rate("ann", Optional.of(callsPerSecond)));
+    }
+
+    private String refusalOf(String holder, int rate) {
+        return operator.ask(new AdminRequest.Amend(new MetadataChange.Rate(holder, Optional.of(rate))))
+                .toString();
+    }
+
+    private Client connect(String name) {
+        return world.clientProcess(
+                        name,
+                        "east",
+                        options -> options.withToken(TokenKey.PREFIX + name).onKernel(0))
+                .client();
+    }
+
+    private String newTally() {
+        String name = "tally-" + world.nowNanos();
+        admin.await(Traffic.create(admin, name, 0));
+        return name;
+    }
+
+    private List<Promise<Long>> count(Client client, int calls) {
+        Traffic.Tally tally = client.lookup(newTally(), Traffic.Tally.class);
+        return LongStream.rangeClosed(1, calls).mapToObj(tally::count).toList();
+    }
+
+    private double secondsSince(long startNanos) {
+        return (world.nowNanos() - startNanos) / 1e9;
+    }
+}
