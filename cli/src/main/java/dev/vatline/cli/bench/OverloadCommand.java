@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "overload",
         description = "Hold more than the heap behind one promise, drain it in order, and time other vats meanwhile.",
-        subcommands = {HogCommand.class, SurgeCommand.class, SoakCommand.class})
+        subcommands = {HogCommand.class, CrowdCommand.class, SurgeCommand.class, SoakCommand.class})
 final class OverloadCommand extends Benchmark {
     @Mixin
     private NodeHeap heap = new NodeHeap();

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Each of these benchmarks checks its own answers, and fails if a node dies. */
@@ -33,6 +35,15 @@ class OverloadIT {
     @Test
     void aSurgeIsAnsweredInTheEnd() throws Exception {
         assertThat(run("surge --seconds 1").get("goodput_share").asDouble()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"overload", "timers", "account"})
+    void aCrowdFinishesItsWorkBesideANeighbour(String kind) throws Exception {
+        assertThat(run("crowd " + kind + " --vats 20 --seconds 1")
+                        .get("neighbour_p99_ms")
+                        .asDouble())
+                .isPositive();
     }
 
     @Test

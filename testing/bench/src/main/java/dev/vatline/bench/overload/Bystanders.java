@@ -27,10 +27,15 @@ public final class Bystanders {
     private long sent;
 
     public Bystanders(Client client) {
+        this(client, client.clusterMap().kernels().size());
+    }
+
+    /** Only in the first {@code kernels}. */
+    public Bystanders(Client client, int kernels) {
         this.client = client;
         counters = Results.each(
                 client,
-                IntStream.range(0, client.clusterMap().kernels().size()).boxed().toList(),
+                IntStream.range(0, kernels).boxed().toList(),
                 kernel -> Promise.of(client.create(
                         "bystander-" + kernel,
                         Counter.class,
