@@ -80,6 +80,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |
 | [Running ahead and the map](running-ahead-and-the-map.md) | Why a kernel that ran ahead must wait for the map, and why that is off by default |
 | [Making running ahead pay](running-ahead-that-pays.md) | What it gains and costs, and when it stops |
+| [Running ahead under load](running-ahead-under-load.md) | Two limits that met, and a busy loop that passed for a slow disk |
+| [Final marks](final-marks.md) | Taking a stored batch back with no undo rows |
 | [Previewing references](previewing-references.md) | Showing a reference before its commit, and why a keyed result must wait |
 
 ## Nodes and the network

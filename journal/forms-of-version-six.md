@@ -15,6 +15,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `Space.CROWDED_ALARMS`, and the task `CROWD` | `Alarms.isCrowded` |
 | The change `Rate`, and a token with a rate | `TokenChanges.limit` |
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
+| The log's entries `TENTATIVE` and `DECISION` | `BatchLog.of`, by the map's version |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |
 | A kept answer with references | `KeptAnswers.keep` |

@@ -58,5 +58,5 @@ restarted within three seconds and waited for a lost node, as they must. That wa
 | Not built | Why |
 |---|---|
 | A packet waits only for the needs of the turn that made it | A batch is undone whole, with all that follow it. Undoing single turns would need the ordering protocol's tables to be split by vat. This is what `far` pays for. |
-| Followers work out the undo rows themselves | It would halve the bytes between regions (51 MB against 24 here). But the rows must be in every checkpoint and snapshot, so applying a batch would have to read each row first. |
+| Followers work out the undo rows themselves | It would halve the bytes between regions (51 MB against 24 here). But the rows must be in every checkpoint and snapshot, so applying a batch would have to read each row first. Version 6 [has no undo rows](final-marks.md). |
 | A leader's notices ride on its next packets | It saves up to a quarter of a busy leader's writes. But finality would then cross a region no faster than the work does, and never catch up after a stall. |

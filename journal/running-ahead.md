@@ -16,14 +16,14 @@ The difficulty is the batch that is stored, and whose need never will be.
 | Each batch lists all that it depends on, however indirectly | Fates would need no chain of questions. But within 80 ms a batch depends on its whole region, so every replica must hear of every batch there. |
 | **The batch carries a row that says how to undo it** | Chosen. The log, its files, checkpoints and snapshots are unchanged, and taking back is an ordinary batch. It doubles the bytes between regions. |
 
-The first three were rejected on paper. Two more choices kept the rest small.
+The first three were rejected on paper. From version 6 [the first has replaced the last](final-marks.md). Two more choices kept the rest small.
 
 - **A kernel never goes back while it runs.** One that learns of a dead need stops, and its replica stands for the next term. Every new leader learns the fates of the
   batches that were left open, undoes the dead ones, and only then opens its kernel. So taking back is a change of leader, which links, routes, clients and backups already
   survive. And "final up to here" is safe to say of a term, since no term has a hole. It costs an election, about 160 ms.
 - **An early packet is uncertain as a whole**, acknowledgments included. So the ordering protocol knows nothing of this, but that it may not preview such a packet.
 
-A batch that deletes large rows would need as much to undo it. Past 512 KiB, it stays out of the log until its needs are final, and for a second the kernel takes only final packets.
+At version 5, a batch that deletes large rows would need as much to undo it. Past 512 KiB, it stays out of the log until its needs are final, and for [a moment](running-ahead-under-load.md) the kernel takes only final packets.
 
 **Retired kernels** were overlooked at first. A new leader could find a batch that needed one, and waited for ever for an answer: about three in 1,000 runs with moves. Now a kernel that is retiring sends nothing early,
 and it needs a final answer from every other kernel to finish. So a need on a kernel that was gone counted as final, at every replica.

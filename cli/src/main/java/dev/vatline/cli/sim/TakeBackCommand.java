@@ -3,8 +3,10 @@ package dev.vatline.cli.sim;
 import dev.vatline.cli.Usage;
 import dev.vatline.simulator.random.TakeBackRun;
 import java.io.PrintWriter;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
@@ -34,7 +36,7 @@ final class TakeBackCommand implements Callable<Integer> {
         Usage.require(spec, runs >= 1, "--runs must be at least 1");
         SimCommand.silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
-        long[] met = new long[TakeBackRun.Event.values().length];
+        Map<TakeBackRun.Event, Long> met = new EnumMap<>(TakeBackRun.Event.class);
         long violations = 0;
         for (int done = 0; done < runs; ) {
             int round = Math.min(ROUND, runs - done);
@@ -44,7 +46,7 @@ final class TakeBackCommand implements Callable<Integer> {
                     .toList();
             done += round;
             for (TakeBackRun.Outcome outcome : outcomes) {
-                outcome.events().forEach(event -> met[event.ordinal()]++);
+                outcome.events().forEach(event -> met.merge(event, 1L, Long::sum));
                 if (outcome.failure().isPresent()) {
                     out.printf(
                             "Seed %d fails. To run it again: vatline sim ahead --runs 1 --seed %1$d%n%s",
@@ -54,7 +56,9 @@ final class TakeBackCommand implements Callable<Integer> {
             }
             out.printf("%,d runs, %,d violations", done, violations);
             for (TakeBackRun.Event event : TakeBackRun.Event.values()) {
-                out.printf(", %,d with a %s", met[event.ordinal()], event.name().toLowerCase(Locale.ROOT));
+                out.printf(
+                        ", %,d with a %s",
+                        met.getOrDefault(event, 0L), event.name().toLowerCase(Locale.ROOT));
             }
             out.println();
             out.flush();

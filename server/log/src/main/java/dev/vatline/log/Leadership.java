@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * One replica's time as the leader of a kernel. It starts once everything that earlier leaders committed is in {@link
- * #rows}. When it ends, uncommitted writes are forgotten and waiting callbacks never run.
+ * #rows}, but for {@linkplain TentativeBatches#inherited undecided batches}. When it ends, uncommitted writes are forgotten and waiting callbacks never run.
  */
 public interface Leadership {
     /** The committed state, under every write of this leadership. */
@@ -17,6 +17,8 @@ public interface Leadership {
      * batch and all before it have been synced by a majority, which need not include this replica. With no writes, it only waits for earlier batches.
      */
     void commit(Runnable then);
+
+    TentativeBatches tentative();
 
     /** Whether the voters are in several regions, so that a commit takes a round trip between two. */
     boolean isSpread();
@@ -66,7 +68,7 @@ public interface Leadership {
      */
     void confirmMembers(List<Integer> voters, Runnable then);
 
-    /** The rows as they are now, including writes that have not committed yet. It must be closed. */
+    /** The rows as they are now, including writes that have not committed or been decided yet. It must be closed. */
     View view();
 
     /**

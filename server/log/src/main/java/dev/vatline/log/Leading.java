@@ -15,6 +15,8 @@ import dev.vatline.log.release.ReleaseSender;
 import dev.vatline.log.store.BatchWriter;
 import dev.vatline.log.store.CutMark;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.FinalBatches;
+import dev.vatline.log.store.InheritedBatches;
 import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.View;
 import java.io.UncheckedIOException;
@@ -23,13 +25,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's leadership. Writes go straight into the store and into the next batch, and the store is rolled back when
  * the leadership ends.
  */
-final class Leading implements Leadership, Rows {
+final class Leading implements Leadership, TentativeBatches, Rows {
     private static final int BACKLOG_PARTS = 32;
 
     /** Deleting a row that never exists makes a batch that changes nothing. */
@@ -48,6 +51,8 @@ final class Leading implements Leadership, Rows {
     private final long backlogBytes;
     private final Runnable onProposed;
     private final BatchWriter batch;
+    private final InheritedBatches inherited;
+    private final FinalMarks marks = new FinalMarks();
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable Waiter membersWaiter;
@@ -60,10 +65,12 @@ final class Leading implements Leadership, Rows {
     Leading(
             FollowerFeed.Source source,
             LeaderState leader,
+            InheritedBatches inherited,
             ReleaseSender releases,
             IntPredicate isElsewhere,
             Runnable onProposed) {
         this.isElsewhere = isElsewhere;
+        this.inherited = inherited;
         this.releases = releases;
         this.scope = source.scope();
         this.leader = leader;
@@ -81,14 +88,91 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public void commit(Runnable then) {
+        requirePlain();
+        append(null, 0, then);
+    }
+
+    @Override
+    public TentativeBatches tentative() {
+        return this;
+    }
+
+    @Override
+    public List<byte[]> inherited() {
+        return inherited.notes();
+    }
+
+    @Override
+    public void keep(int count) {
+        requireLeading();
+        if (!inherited.isDecided()) {
+            decide(read(() -> {
+                var _ = batch.store();
+                return inherited.keep(count);
+            }));
+        }
+    }
+
+    @Override
+    public long writtenBytes() {
+        return hasEnded ? 0 : batch.bytes();
+    }
+
+    @Override
+    public void commit(byte[] note, int finals, Runnable then) {
+        if (!inherited.isDecided()) {
+            throw new IllegalStateException("a tentative batch cannot follow those of an earlier leader");
+        }
+        append(note, finals, then);
+    }
+
+    @Override
+    public void markAllFinal() {
+        if (!hasEnded && marks.unmarked() > 0) {
+            decide(marks.mark(marks.unmarked(), lastIndex() + 1));
+        }
+    }
+
+    /** It is proposed a moment later, so that a batch that follows at once shares its sync. */
+    private void decide(long finalIndex) {
+        add(LogEntry.Kind.DECISION, FinalBatches.decision(finalIndex));
+        commits++;
+        scope.execute(() -> {
+            if (!hasEnded) {
+                onProposed.run();
+            }
+        });
+    }
+
+    /** Its rows would outlive the tentative batches that they were made from. */
+    private void requirePlain() {
+        if (marks.unmarked() > 0 && writtenBytes() > 0) {
+            throw new IllegalStateException("a plain batch cannot follow tentative ones that are undecided");
+        }
+    }
+
+    private void add(LogEntry.Kind kind, byte[] payload) {
+        unproposed.add(new Part(kind, payload));
+        store.logged(payload.length);
+    }
+
+    /** @param note null for a plain batch */
+    private void append(byte @Nullable [] note, int finals, Runnable then) {
         if (hasEnded || scope.hasEnded()) {
             return;
         }
         int bytes = Math.toIntExact(batch.bytes());
-        List<byte[]> parts = batch.finish();
-        for (int i = 0; i < parts.size(); i++) {
-            unproposed.add(new Part(i == parts.size() - 1 ? LogEntry.Kind.BATCH : LogEntry.Kind.PART, parts.get(i)));
-            store.logged(parts.get(i).length);
+        List<byte[]> written = batch.finish();
+        List<byte[]> parts = written.isEmpty() && note != null ? List.of(new byte[0]) : written;
+        for (int i = 0; i < parts.size() - 1; i++) {
+            add(LogEntry.Kind.PART, parts.get(i));
+        }
+        if (note != null) {
+            long finalIndex = marks.mark(finals, lastIndex() + 1);
+            add(LogEntry.Kind.TENTATIVE, FinalBatches.tentative(finalIndex, note, parts.getLast()));
+            marks.add(lastIndex());
+        } else if (!parts.isEmpty()) {
+            add(LogEntry.Kind.BATCH, parts.getLast());
         }
         waiters.add(new Waiter(lastIndex(), bytes, then));
         waitingBytes += bytes;
@@ -102,8 +186,7 @@ final class Leading implements Leadership, Rows {
             scope.run(onProposed);
         }
         if (cutMark != null && !hasEnded) {
-            unproposed.add(new Part(LogEntry.Kind.BATCH, cutMark));
-            store.logged(cutMark.length);
+            add(LogEntry.Kind.BATCH, cutMark);
             cutMark = null;
             scope.run(onProposed);
         }
@@ -158,8 +241,9 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public void confirm(Runnable then) {
+        requirePlain();
         batch.write(UNUSED_KEY, null, false);
-        commit(then);
+        append(null, 0, then);
     }
 
     /** Commits an empty batch. Every write to a log records its commit index, so a majority's disks then show the change. */
@@ -183,7 +267,8 @@ final class Leading implements Leadership, Rows {
     @Override
     public View view() {
         requireLeading();
-        return batch.store().view();
+        var _ = batch.store();
+        return read(inherited::view);
     }
 
     /** Whenever this is true because of earlier commits, a callback is still to come. */
@@ -245,6 +330,11 @@ final class Leading implements Leadership, Rows {
         batch.writeLent(key, value, isInsert);
     }
 
+    /** How far a checkpoint may be saved. */
+    long decidedIndex() {
+        return marks.decidedIndex(writer.commitIndex());
+    }
+
     long commits() {
         return commits;
     }
@@ -279,13 +369,16 @@ final class Leading implements Leadership, Rows {
         }
     }
 
-    /** Runs the callbacks of what has committed. The last waits for room in the store, to wake a caller who paused. */
+    /**
+     * Runs the callbacks of what has committed. The last waits for room in the store, to wake a caller who paused,
+     * unless that room waits for the caller's mark.
+     */
     void release() {
         while (!hasEnded
                 && !scope.hasEnded()
                 && !waiters.isEmpty()
                 && waiters.getFirst().index <= releasedIndex()
-                && (waiters.size() > 1 || !store.isFull())) {
+                && (waiters.size() > 1 || !store.isFull() || marks.unmarked() > 0)) {
             Waiter waiter = waiters.remove();
             waitingBytes -= waiter.bytes;
             waiter.then.run();
@@ -298,7 +391,10 @@ final class Leading implements Leadership, Rows {
     }
 
     void freezeIfDue() {
-        if (store.shouldFreeze() && batch.bytes() == 0 && lastIndex() > store.checkpointIndex()) {
+        if (store.shouldFreeze()
+                && inherited.isDecided()
+                && batch.bytes() == 0
+                && lastIndex() > store.checkpointIndex()) {
             store.freeze(
                     new LogPosition(lastIndex(), leader.term()), writer.log().members());
         }
@@ -318,6 +414,15 @@ final class Leading implements Leadership, Rows {
     private void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
         requireLeading();
         batch.write(key, value, isInsert);
+    }
+
+    private <T> T read(Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (DamageException | UncheckedIOException e) {
+            scope.fail(e);
+            throw e;
+        }
     }
 
     private void requireLeading() {

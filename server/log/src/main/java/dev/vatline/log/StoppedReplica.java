@@ -3,13 +3,12 @@ package dev.vatline.log;
 import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.file.OpenFiles;
 import dev.vatline.log.raft.Log;
-import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.FinalBatches;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.OfflineRows;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.Disk;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -21,7 +20,7 @@ public record StoppedReplica(Storage storage, int group) {
     }
 
     /**
-     * Its rows after the last whole batch in its log, which may not have committed.
+     * Its rows after the last whole batch in its log, which may not have committed or been decided.
      *
      * @throws DamageException if its log does not follow its checkpoint
      */
@@ -45,19 +44,14 @@ public record StoppedReplica(Storage storage, int group) {
     }
 
     private static OfflineRows replay(Log log, OfflineRows rows) {
-        List<byte[]> parts = new ArrayList<>();
+        FinalBatches reader = new FinalBatches();
         for (long index = log.base().index() + 1; index <= log.lastIndex(); index++) {
-            LogEntry entry = log.entry(index);
-            switch (entry.kind()) {
-                case PART -> parts.add(entry.payload());
-                case BATCH -> {
-                    parts.add(entry.payload());
-                    rows.apply(parts);
-                    parts.clear();
-                }
-                case TERM, MEMBERS -> parts.clear();
+            reader.add(log.entry(index));
+            for (FinalBatches.Step step = reader.poll(); step != null; step = reader.poll()) {
+                rows.apply(step.parts());
             }
         }
+        reader.undecided().forEach(step -> rows.apply(step.parts()));
         return rows;
     }
 }

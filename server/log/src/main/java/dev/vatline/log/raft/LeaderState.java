@@ -103,7 +103,7 @@ public final class LeaderState {
 
     /** Appends a batch, or a part of one. It is sent when the caller says: see {@link FollowerProgress#sendEntries}. */
     public void propose(LogEntry.Kind kind, byte[] payload) {
-        require(kind == LogEntry.Kind.BATCH || kind == LogEntry.Kind.PART, "only batches can be proposed");
+        require(kind != LogEntry.Kind.TERM && kind != LogEntry.Kind.MEMBERS, "only batches can be proposed");
         append(kind, payload);
     }
 

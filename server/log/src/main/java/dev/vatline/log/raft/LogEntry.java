@@ -16,7 +16,11 @@ public final class LogEntry {
         BATCH,
         /** A leader's first entry. It discards the pieces of a batch that an earlier leader left unfinished. */
         TERM,
-        MEMBERS
+        MEMBERS,
+        /** As {@link #BATCH}, for a batch that may yet be void. It begins with a final mark and a note. Since version 6. */
+        TENTATIVE,
+        /** A final mark, which also makes every other undecided batch void. Since version 6. */
+        DECISION
     }
 
     /** Where payloads are once they have left the heap. */

@@ -4,23 +4,25 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
-/** Applies committed batches to the store of a replica that does not lead, a slice at a time. */
+/** Applies committed batches to the store of a replica that does not lead, as far as they are decided, a slice at a time. */
 public final class Applier {
     private static final int SLICE_BYTES = 256 << 10;
 
     /** Applying this much takes about a millisecond. */
     private static final int GATHERED_BYTES = 64 << 10;
 
+    private final DiskScope scope;
     private final Log log;
     private final ReplicaRows store;
     private final PendingBatches batches;
     private final BiConsumer<Long, View> cuts;
 
-    /** The last entry after which no batch was unfinished. */
+    private FinalBatches reader = new FinalBatches();
+
+    /** The last entry whose step has been applied. */
     private long appliedIndex;
 
     private long seenIndex;
@@ -28,6 +30,7 @@ public final class Applier {
     private long firstCutIndex;
 
     public Applier(DiskScope scope, Log log, ReplicaRows store, LogTuning tuning, BiConsumer<Long, View> cuts) {
+        this.scope = scope;
         this.cuts = cuts;
         this.log = log;
         this.store = store;
@@ -53,6 +56,7 @@ public final class Applier {
         finish();
         appliedIndex = store.rollBack();
         seenIndex = appliedIndex;
+        reader = new FinalBatches();
     }
 
     /** Of the {@link CutMark}s up to an index, only the last can still be wanted. */
@@ -82,7 +86,7 @@ public final class Applier {
                 finish();
                 store.freeze(log.position(appliedIndex), log.membersAt(appliedIndex));
             }
-            if (seenIndex >= dueIndex || store.isFull()) {
+            if ((seenIndex >= dueIndex && !reader.hasNext()) || store.isFull()) {
                 batches.start();
                 return false;
             }
@@ -90,30 +94,43 @@ public final class Applier {
                 finish();
                 return true;
             }
-            LogEntry entry = log.entry(++seenIndex);
-            bytes += LogEntry.OVERHEAD_BYTES + entry.length();
-            switch (entry.kind()) {
-                case PART -> {}
-                case BATCH -> applyBatch();
-                case TERM, MEMBERS -> {
-                    store.logged(0);
-                    appliedIndex = seenIndex;
-                }
+            if (reader.hasNext()) {
+                bytes += applyNext();
+            } else {
+                reader.add(log.entry(++seenIndex));
+                bytes += LogEntry.OVERHEAD_BYTES;
             }
         }
     }
 
-    private void applyBatch() {
-        List<byte[]> parts = new ArrayList<>();
-        for (long index = appliedIndex + 1; index <= seenIndex; index++) {
-            parts.add(log.entry(index).payload());
-            store.logged(parts.getLast().length);
+    /** For a leader, once all that is decided has been applied. Nothing more is applied before {@link #rollBack}. */
+    public InheritedBatches bequeath() {
+        finish();
+        return new InheritedBatches(
+                reader.undecided(), store, (cut, view) -> scope.execute(() -> cuts.accept(cut, view)));
+    }
+
+    /** Passes a void in one go, so that no checkpoint ends in it. Returns the size of what it has applied. */
+    private long applyNext() {
+        long bytes = 0;
+        FinalBatches.Step step;
+        do {
+            step = Objects.requireNonNull(reader.poll());
+            bytes += applyStep(step);
+        } while (step.isInVoid());
+        return bytes;
+    }
+
+    private long applyStep(FinalBatches.Step step) {
+        long bytes = store.logged(step.parts());
+        if (!step.parts().isEmpty()) {
+            batches.add(step.parts());
         }
-        batches.add(parts);
-        appliedIndex = seenIndex;
-        if (parts.size() == 1 && seenIndex >= firstCutIndex) {
-            CutMark.in(log.entry(seenIndex)).ifPresent(this::takeView);
+        appliedIndex = step.index();
+        if (appliedIndex >= firstCutIndex) {
+            CutMark.in(step).ifPresent(this::takeView);
         }
+        return bytes;
     }
 
     private void takeView(long cut) {

@@ -31,12 +31,15 @@ public final class CutMark {
         return entry.length() == BYTES && entry.kind() == LogEntry.Kind.BATCH;
     }
 
-    /** The cut that an entry names. It must be a whole batch. */
-    static OptionalLong in(LogEntry entry) {
-        if (!mayBe(entry)) {
+    /** The cut that a step names. */
+    static OptionalLong in(FinalBatches.Step step) {
+        if (step.note() != null
+                || step.isInVoid()
+                || step.parts().size() != 1
+                || step.parts().getFirst().length != BYTES) {
             return OptionalLong.empty();
         }
-        byte[] payload = entry.payload();
+        byte[] payload = step.parts().getFirst();
         long cut = ByteBuffer.wrap(payload).getLong(BYTES - Long.BYTES);
         return Arrays.equals(payload, encode(cut)) ? OptionalLong.of(cut) : OptionalLong.empty();
     }

@@ -1,10 +1,12 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's rows: the layer being written, perhaps a frozen one on its way to the checkpoint, and the {@link SavedRows}
- * beneath them. A leader writes here before its batches commit, so a frozen layer is saved only once they have.
+ * beneath them. A leader writes here before its batches commit, so a frozen layer is saved only once they have,
+ * and are decided.
  */
 public final class ReplicaRows {
     /** The last space is the log's own. Writes to it are ignored, and it has no rows. */
@@ -130,8 +133,34 @@ public final class ReplicaRows {
     }
 
     public View view() {
+        return viewAfter(List.of());
+    }
+
+    /** The rows as some more batches would leave them. */
+    View viewAfter(List<List<byte[]>> batches) {
         isViewed = true;
-        return new View(scope, frozen == null ? List.of(active.copy()) : List.of(active.copy(), frozen.layer), saved);
+        List<Layer> layers = new ArrayList<>(List.of(layerOf(batches), active.copy()));
+        if (frozen != null) {
+            layers.add(frozen.layer);
+        }
+        return new View(scope, layers, saved);
+    }
+
+    private Layer layerOf(List<List<byte[]>> batches) {
+        Layer layer = new Layer(new SlabPool());
+        for (List<byte[]> parts : batches) {
+            for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
+                Cell change = reader.next();
+                if (change.isPatch) {
+                    Cell recent = layer.find(change);
+                    BatchApplier.resolve(change, recent != null ? recent : find(change), new Encoder());
+                }
+                if (change.space() != OWN_SPACE) {
+                    layer.write(change, false);
+                }
+            }
+        }
+        return layer;
     }
 
     public void tick() {
@@ -149,6 +178,19 @@ public final class ReplicaRows {
     /** Counts an entry toward the next checkpoint. */
     public void logged(int payloadBytes) {
         loggedBytes += Math.max(ENTRY_BYTES, payloadBytes);
+    }
+
+    /** Counts the entries of a step, and returns their size. */
+    long logged(List<byte[]> parts) {
+        long bytes = 0;
+        for (byte[] part : parts) {
+            logged(part.length);
+            bytes += part.length;
+        }
+        if (parts.isEmpty()) {
+            logged(0);
+        }
+        return bytes;
     }
 
     public boolean shouldFreeze() {
@@ -184,7 +226,7 @@ public final class ReplicaRows {
         loggedBytes = 0;
     }
 
-    /** Starts to save the frozen layer, if all of it has committed. */
+    /** Starts to save the frozen layer, if all of it has committed and is decided, as the log has up to this index. */
     public void committed(long index) {
         Frozen saving = frozen;
         if (saving == null || isSaving || saving.position.index() > index) {

@@ -1,6 +1,8 @@
 package dev.vatline.node.admin;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What has become of the packets between one replica's kernel and its neighbours, since the replica was opened.
@@ -25,7 +27,14 @@ public record EarlyPacketCounts(List<Long> counts) {
         REFUSED
     }
 
+    public static EarlyPacketCounts from(Map<Outcome, Long> counts) {
+        return new EarlyPacketCounts(Stream.of(Outcome.values())
+                .map(outcome -> counts.getOrDefault(outcome, 0L))
+                .toList());
+    }
+
     public long of(Outcome outcome) {
-        return outcome.ordinal() < counts.size() ? counts.get(outcome.ordinal()) : 0;
+        int position = List.of(Outcome.values()).indexOf(outcome);
+        return position < counts.size() ? counts.get(position) : 0;
     }
 }

@@ -34,6 +34,7 @@ final class AheadFlag {
         if (state == State.DOWN) {
             state = State.RISING;
             rows.raiseFlag(term);
+            finality.setFlagUp(true);
             finality.whenFinal(() -> state = State.UP);
         }
         return state == State.UP ? Outcome.SENT : Outcome.STARTING;
@@ -46,6 +47,7 @@ final class AheadFlag {
         }
         state = State.DOWN;
         rows.lowerFlagsThrough(term);
+        finality.setFlagUp(false);
         return true;
     }
 

@@ -18,7 +18,7 @@ public final class AheadRows {
     /** (term): the last batch of that term that sent a packet early, and that has not been undone, or zero. */
     private static final byte LAST_EARLY = 0;
 
-    /** (term, number): an {@link Undo}. Those that exist are of one term, and cover its last batches with no gap. */
+    /** (term, number): an {@link Undo}, at version 5. Those that exist are of one term, and cover its last batches with no gap. */
     private static final byte UNDO = 1;
 
     /** The last term whose {@link AheadFlag} is down. That of any later term with a {@link #LAST_EARLY} row is up. */

@@ -1,16 +1,17 @@
 package dev.vatline.node.ahead;
 
 import dev.vatline.log.Leadership;
-import dev.vatline.node.ahead.AheadRows.Undo;
 import dev.vatline.node.peer.AbortedBatches;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
- * A new leader's first job. It learns the fates of the batches that earlier leaders left undecided, and undoes those that
+ * A new leader's first job. It learns the fates of the batches that earlier leaders left undecided, and takes back those that
  * are dead. Meanwhile it tells others what it knows so far. A batch needs only batches that were sealed before it, so two
  * leaders never wait for each other.
  *
@@ -36,29 +37,41 @@ final class Rollback {
 
     private final Map<Integer, AbortedBatches> abortedByKernel = new HashMap<>();
 
-    private List<Undo> undos;
+    private final IntConsumer keeper;
+    private List<UndecidedBatch> undecided;
 
     /** How many of them are known to be final. */
     private int finals;
 
     private boolean owesAbortedBatches;
+    private boolean isOldFlagUp;
 
     Rollback(Leadership log, long term, Fates fates) {
         this.log = log;
         this.term = term;
         this.fates = fates;
         rows = new AheadRows(log.rows());
-        undos = rows.undos();
-        owesAbortedBatches = rows.isFlagUp();
+        BatchLog.Inheritance inheritance = BatchLog.inherit(log);
+        undecided = inheritance.batches();
+        keeper = inheritance.keeper();
+        isOldFlagUp = findsFlag();
+        owesAbortedBatches = isOldFlagUp;
         fates.askedTerms().forEach(this::recall);
     }
 
     /** Goes as far as the known fates allow, and returns whether the kernel may be opened. */
     boolean advance() {
-        if (!undos.isEmpty()) {
-            decideUndos();
+        if (!undecided.isEmpty()) {
+            decide();
         }
-        return undos.isEmpty() && !owesAbortedBatches;
+        boolean isDone = undecided.isEmpty() && !owesAbortedBatches;
+        // Not sooner, since an undecided batch may have written the same row.
+        if (isDone && isOldFlagUp) {
+            isOldFlagUp = false;
+            rows.lowerFlagsThrough(term - 1);
+            log.commit(() -> {});
+        }
+        return isDone;
     }
 
     boolean owesAbortedBatches() {
@@ -69,20 +82,20 @@ final class Rollback {
     void witnessed() {
         if (owesAbortedBatches) {
             owesAbortedBatches = false;
-            rows.lowerFlagsThrough(term - 1);
-            log.commit(() -> {});
             fates.askedTerms().forEach(this::recall);
         }
     }
 
-    private void decideUndos() {
-        long oldTerm = undos.getFirst().term();
+    private void decide() {
+        long oldTerm = undecided.getFirst().term();
         awaited().stream().filter(cause -> cause.kernel() == fates.kernel).forEach(own -> recall(own.term()));
-        while (finals < undos.size() && isFinal(undos.get(finals))) {
+        while (finals < undecided.size() && isFinal(undecided.get(finals))) {
             finals++;
         }
-        if (finals == undos.size() || premisesOf(undos.get(finals)).anyMatch(this::isDead)) {
-            undoTheRest(oldTerm);
+        if (finals == undecided.size() || premisesOf(undecided.get(finals)).anyMatch(this::isDead)) {
+            // The kernel can open at once, since its own batches come after this in the log.
+            keeper.accept(finals);
+            undecided = List.of();
         }
         recall(oldTerm);
         for (BatchId need : awaited()) {
@@ -95,7 +108,7 @@ final class Rollback {
     /** The last undecided need on each term of each kernel. */
     List<BatchId> awaited() {
         Map<List<Long>, BatchId> last = new LinkedHashMap<>();
-        undos.stream()
+        undecided.stream()
                 .skip(finals)
                 .flatMap(this::premisesOf)
                 .filter(need -> !countsAsFinal(need))
@@ -103,12 +116,14 @@ final class Rollback {
         return List.copyOf(last.values());
     }
 
-    /** Reads the fates of an earlier term. A leader's rows hold every batch of that term that will ever be stored. */
+    /** Reads the fates of an earlier term. A leader has every batch of that term that will ever be stored. */
     void recall(long oldTerm) {
         if (oldTerm < term) {
-            long last = rows.lastEarly(oldTerm);
-            boolean isUndecided = finals < undos.size() && undos.getFirst().term() == oldTerm;
-            long finalThrough = isUndecided ? Math.min(last, undos.get(finals).number() - 1) : last;
+            long last = Math.max(rows.lastEarly(oldTerm), lastUndecidedEarly(oldTerm));
+            boolean isUndecided =
+                    finals < undecided.size() && undecided.getFirst().term() == oldTerm;
+            long finalThrough =
+                    isUndecided ? Math.min(last, undecided.get(finals).number() - 1) : last;
             fates.decide(oldTerm, finalThrough, owesAbortedBatches ? Fates.OPEN : last);
         }
     }
@@ -120,21 +135,26 @@ final class Rollback {
 
     /** This kernel's own. It need not await the rollback: a batch that dies of a need has that among its {@link Causes}. */
     AbortedBatches aborted() {
-        List<AbortedBatches.End> ends = rows.lastEnds(MOST_ENDS);
+        List<AbortedBatches.End> ends = new ArrayList<>(rows.lastEnds(MOST_ENDS));
+        long lastTerm = undecided.isEmpty() ? 0 : undecided.getLast().term();
+        if (lastUndecidedEarly(lastTerm) > 0) {
+            ends.removeIf(end -> end.term() == lastTerm);
+            ends.addFirst(new AbortedBatches.End(lastTerm, lastUndecidedEarly(lastTerm)));
+        }
         return new AbortedBatches(
                 fates.kernel, ends.size() < MOST_ENDS ? 0 : ends.getLast().term(), term, ends);
     }
 
-    private boolean isFinal(Undo undo) {
-        return undo.number() <= fates.finalThrough(undo.term())
-                || premisesOf(undo).allMatch(this::countsAsFinal);
+    private boolean isFinal(UndecidedBatch batch) {
+        return batch.number() <= fates.finalThrough(batch.term())
+                || premisesOf(batch).allMatch(this::countsAsFinal);
     }
 
     /** What decides a batch: its needs, and also its causes if nobody is left to speak for a need. */
-    private Stream<BatchId> premisesOf(Undo undo) {
+    private Stream<BatchId> premisesOf(UndecidedBatch batch) {
         boolean hasLostNeed =
-                undo.needs().stream().anyMatch(need -> fates.isGone(need.kernel()) && !fates.isFinal(need));
-        return hasLostNeed ? Stream.concat(undo.causes().stream(), undo.needs().stream()) : undo.needs().stream();
+                batch.needs().stream().anyMatch(need -> fates.isGone(need.kernel()) && !fates.isFinal(need));
+        return hasLostNeed ? Stream.concat(batch.causes().stream(), batch.needs().stream()) : batch.needs().stream();
     }
 
     private boolean countsAsFinal(BatchId need) {
@@ -150,15 +170,14 @@ final class Rollback {
                 || (aborted != null && !fates.isFinal(need) && aborted.isDead(need.term(), need.number()));
     }
 
-    /** Undoes the dead batches in one commit. The kernel can open at once, since its own batches come after that one. */
-    private void undoTheRest(long oldTerm) {
-        List<Undo> dead = undos.subList(finals, undos.size());
-        dead.reversed().forEach(undo -> UndoRows.undo(log.rows(), undo.notes()));
-        if (!dead.isEmpty() && rows.lastEarly(oldTerm) >= dead.getFirst().number()) {
-            rows.setLastEarly(oldTerm, dead.getFirst().number() - 1);
-        }
-        undos.forEach(undo -> rows.removeUndo(oldTerm, undo.number()));
-        undos = List.of();
-        log.commit(() -> {});
+    private boolean findsFlag() {
+        return rows.isFlagUp() || undecided.stream().anyMatch(UndecidedBatch::isFlagUp);
+    }
+
+    /** What the rows would say of a term's last early batch, if they had the undecided ones. */
+    private long lastUndecidedEarly(long oldTerm) {
+        return undecided.isEmpty() || undecided.getLast().term() != oldTerm
+                ? 0
+                : undecided.getLast().lastEarly();
     }
 }

@@ -6,7 +6,18 @@
  * once it is stored, and all that it needs and all before it are final. It is <em>dead</em> if it never will be. Only what
  * is final leaves a region or reaches a client.
  *
- * <p>The log knows nothing of this. A batch that may die carries a row that says how to undo it. A kernel that has run on
- * a dead batch is dropped as at any change of leader, and the next leader undoes the dead batches before it opens the kernel.
+ * <p>A kernel that has run on a dead batch is dropped as at any change of leader. The next leader takes the dead batches back
+ * before it opens the kernel. {@link dev.vatline.node.ahead.BatchLog} logs them so that it can.
+ *
+ * <p>What is always true:
+ *
+ * <ul>
+ *   <li>No batch is both final and dead, unless an override has given up commits.
+ *   <li>A batch needs only batches that were sealed before it, so no two wait for each other.
+ *   <li>A term's final batches come before its dead ones, and a log's undecided batches are the last of one term.
+ *   <li>A batch can be taken back until its leader, or a later one, has logged that it will not die.
+ *   <li>Only a confirmed leader decides a need on a kernel that is gone. A follower goes by fates, and by its log.
+ *   <li>A leader sends early only under a flag that is final, and a successor that finds the flag tells the map first.
+ * </ul>
  */
 package dev.vatline.node.ahead;

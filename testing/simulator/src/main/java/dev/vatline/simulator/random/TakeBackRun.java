@@ -1,11 +1,13 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.Tuning;
@@ -17,6 +19,7 @@ import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulationFailure;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -25,10 +28,15 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -43,11 +51,12 @@ import java.util.function.BooleanSupplier;
 public final class TakeBackRun {
     /** What a run is meant to meet. */
     public enum Event {
+        VOID,
         SNAPSHOT,
         RAISE
     }
 
-    /** @param failure what went wrong and how it came about */
+    /** What a run met, and what went wrong in it. */
     public record Outcome(long seed, Set<Event> events, Optional<String> failure) {}
 
     private static final String AHEAD = "west";
@@ -67,6 +76,7 @@ public final class TakeBackRun {
     private final List<Courier> couriers = new ArrayList<>();
     private final List<CompletableFuture<Long>> answers = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
+    private final Map<Integer, NavigableSet<Long>> tentativeIndexes = new HashMap<>();
 
     private TakeBackRun(long seed) {
         dice = new SplittableRandom(seed * 83);
@@ -106,7 +116,7 @@ public final class TakeBackRun {
         world.network().tap((_, _, packet) -> watch(packet));
         FaultSchedule faults = world.injectFaults(SECOND_FAULTS, Duration.ofSeconds(dice.nextBoolean() ? 2 : 60));
         faults.aimAtConsensus(dice.nextBoolean() ? 0 : 0.05);
-        if (beginsOld) {
+        if (beginsOld && dice.nextInt(5) > 0) {
             raiseSoon();
         }
         load(dice.nextInt(350, 600));
@@ -139,11 +149,37 @@ public final class TakeBackRun {
     }
 
     private void watch(byte[] packet) {
-        if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.Replication sent) {
-            if (Packets.decode(sent.packet()) instanceof Message.SnapshotPart) {
-                events.add(Event.SNAPSHOT);
-            }
+        if (!PeerMessage.isDatagram(packet) || !(PeerMessage.decode(packet) instanceof PeerMessage.Replication sent)) {
+            return;
         }
+        switch (Packets.decode(sent.packet())) {
+            case Message.SnapshotPart _ -> events.add(Event.SNAPSHOT);
+            case Message.Append append -> append.entries().forEach(entry -> watch(sent.group(), entry));
+            default -> {}
+        }
+    }
+
+    private void watch(int kernel, LogEntry entry) {
+        if (entry.kind().compareTo(LogEntry.Kind.MEMBERS) > 0 && !isRaised()) {
+            throw new AssertionError("kernel " + kernel + " has logged an entry that release 0.5.0 cannot read");
+        }
+        NavigableSet<Long> indexes = tentativeIndexes.computeIfAbsent(kernel, _ -> new TreeSet<>());
+        if (entry.kind() == LogEntry.Kind.TENTATIVE) {
+            indexes.add(entry.index());
+        } else {
+            indexes.remove(entry.index());
+        }
+        if (entry.kind() == LogEntry.Kind.DECISION
+                && Objects.requireNonNullElse(indexes.lower(entry.index()), 0L)
+                        > Decoder.whole(entry.payload(), Decoder::amount)) {
+            events.add(Event.VOID);
+        }
+    }
+
+    private boolean isRaised() {
+        return !beginsOld
+                || world.nodes().stream()
+                        .anyMatch(node -> node.isUp() && node.metadata().clusterVersion() == Versions.V6);
     }
 
     private void raiseSoon() {
@@ -200,19 +236,21 @@ public final class TakeBackRun {
     /** A node that has handed over leads no more, so the last region is left with every kernel. */
     private void checkEveryReplica() {
         poll("every replica to catch up", () -> world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp));
+        List<SimulatedNode> rest = new ArrayList<>(world.nodes());
         for (String region : List.of(AHEAD, "east")) {
-            List<SimulatedNode> nodes = world.nodesIn(region);
-            nodes.forEach(SimulatedNode::handOver);
+            world.nodesIn(region).forEach(SimulatedNode::handOver);
+            rest.removeAll(world.nodesIn(region));
             poll(
                     "the kernels to leave " + region,
-                    () -> nodes.stream().allMatch(node -> node.drivers().isEmpty()));
+                    () -> rest.stream().mapToInt(node -> node.drivers().size()).sum()
+                            == world.nodes().size());
         }
     }
 
     private void poll(String what, BooleanSupplier condition) {
         for (long polls = PATIENCE.dividedBy(POLL); !condition.getAsBoolean(); polls--) {
             if (polls == 0) {
-                throw world.failure("waited in vain for " + what);
+                throw inVain(what);
             }
             world.run(POLL);
         }
@@ -237,7 +275,7 @@ public final class TakeBackRun {
         if (!kept.equals(answers.stream().map(CompletableFuture::join).sorted().toList())) {
             throw world.failure("the client was shown other stamps than the couriers kept");
         }
-        if (beginsOld && world.nodes().getFirst().metadata().clusterVersion() == Versions.V6) {
+        if (beginsOld && isRaised()) {
             events.add(Event.RAISE);
         }
     }
@@ -245,8 +283,18 @@ public final class TakeBackRun {
     private <T> List<T> await(String what, List<CompletableFuture<T>> futures) {
         CompletableFuture<Void> all = CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
         if (!world.runUntil(all::isDone, PATIENCE)) {
-            throw world.failure("waited in vain for " + what);
+            throw inVain(what);
         }
         return futures.stream().map(CompletableFuture::join).toList();
+    }
+
+    private SimulationFailure inVain(String what) {
+        StringBuilder text = new StringBuilder("waited in vain for " + what);
+        for (SimulatedNode node : world.nodes()) {
+            node.replicas().stream()
+                    .filter(replica -> !replica.unreadiness().isEmpty())
+                    .forEach(replica -> text.append("\n  %s, %s".formatted(node, replica)));
+        }
+        return world.failure(text.toString());
     }
 }

@@ -48,6 +48,10 @@ final class Group {
     long packets;
     long largestPacket;
     int leaderships;
+
+    /** Whether its leaders write tentative batches. */
+    boolean isTentative;
+
     private final Map<List<Integer>, Long> linkFreeNanos = new HashMap<>();
 
     Group(long seed, int founderCount, int machineCount, LogTuning tuning) {

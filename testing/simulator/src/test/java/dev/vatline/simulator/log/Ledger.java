@@ -7,6 +7,7 @@ import dev.vatline.log.Replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ final class Ledger {
     private final RandomGenerator random;
     private final List<Version> versions = new ArrayList<>();
     private final Map<Integer, Integer> leaders = new HashMap<>();
+    private final BitSet dead = new BitSet();
     private Version committed;
     private long released;
 
@@ -57,6 +59,19 @@ final class Ledger {
         committed = versions.getFirst();
     }
 
+    Version version(int name) {
+        return versions.get(name);
+    }
+
+    /** No leader may show a dead batch, nor one that follows it. */
+    void doom(Version version) {
+        dead.set(version.name);
+    }
+
+    boolean isDead(Version version) {
+        return dead.get(version.name);
+    }
+
     boolean isCurrent(Version version) {
         return version.descendsFrom(committed);
     }
@@ -73,6 +88,9 @@ final class Ledger {
     Version check(Rows rows) {
         byte[] name = rows.get(NAME);
         Version version = versions.get(name == null ? 0 : ByteBuffer.wrap(name).getInt());
+        assertThat(isDead(version))
+                .as("batch %d is shown, and is dead", version.name)
+                .isFalse();
         assertThat(version.descendsFrom(committed) || committed.descendsFrom(version))
                 .as("batch %d is on the branch of batch %d", version.name, committed.name)
                 .isTrue();
@@ -126,6 +144,7 @@ final class Ledger {
         }
         Version version = new Version(versions.size(), parent.depth + 1, parent, expected);
         versions.add(version);
+        dead.set(version.name, isDead(parent));
         rows.put(NAME, ByteBuffer.allocate(4).putInt(version.name).array());
         return version;
     }

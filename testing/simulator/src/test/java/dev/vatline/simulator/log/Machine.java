@@ -41,6 +41,7 @@ final class Machine implements Replica.Listener {
     private final Group group;
     private Loop loop;
     private Ledger.Version version;
+    private TentativeWriter tentative;
 
     /** A second process under this one's number, or null. */
     private Machine twin;
@@ -173,6 +174,10 @@ final class Machine implements Replica.Listener {
             Ledger.Version written = group.ledger.write(version, leadership.rows());
             version = written;
             waiting++;
+            if (group.isTentative) {
+                tentative.commit(written, () -> waiting--);
+                return;
+            }
             delegate(written);
             leadership.commit(() -> {
                 waiting--;
@@ -206,7 +211,8 @@ final class Machine implements Replica.Listener {
         leadership = started;
         waiting = 0;
         try {
-            version = group.ledger.check(started.rows());
+            tentative = new TentativeWriter(group, started, () -> loop.execute(replica::standAgain));
+            version = group.isTentative ? tentative.inherit() : group.ledger.check(started.rows());
         } catch (DamageException | UnreadableException e) {
             version = null;
         }

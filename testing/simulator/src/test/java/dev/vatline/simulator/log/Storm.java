@@ -75,6 +75,11 @@ final class Storm {
         return LongStream.iterate(1, seed -> seed + 2);
     }
 
+    Storm withTentativeBatches() {
+        group.isTentative = true;
+        return this;
+    }
+
     /** Returns a number that any difference between two runs would change. */
     long run() {
         for (int round = 0; round < 40; round++) {

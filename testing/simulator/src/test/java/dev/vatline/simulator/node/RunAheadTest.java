@@ -8,6 +8,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
@@ -88,12 +89,17 @@ class RunAheadTest {
 
     private final World world = World.plan()
             .spreadReplicas()
+            .clusterVersion(clusterVersion())
             .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions())
             .start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final List<Station> west =
             WEST_KERNELS.stream().map(kernel -> create(client, kernel)).toList();
+
+    int clusterVersion() {
+        return Versions.V6;
+    }
 
     @Test
     void tenHopsInOneRegionTakeOneRoundTrip() {

@@ -61,8 +61,8 @@ class LostKernelsAblationTest {
     @Test
     void aLeaderThatDoesNotTellTheMapWhatWasTakenBackIsCaught() throws ReflectiveOperationException {
         Ablation seesNoFlag = new Ablation(
-                "dev.vatline.node.ahead.AheadRows",
-                "isFlagUp",
+                "dev.vatline.node.ahead.Rollback",
+                "findsFlag",
                 code -> code.iconst_0().ireturn());
         LongFunction<String> symptom = seesNoFlag.copyOf(SpreadSymptom.class);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
+import dev.vatline.log.TentativeBatches;
 import dev.vatline.log.store.View;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.load.ShedOrder;
@@ -32,6 +33,11 @@ public final class KeeperTest implements MapLeader.Outlet {
 
     /** A log in which everything commits at once. */
     public record Unopposed(Rows rows) implements Leadership {
+        @Override
+        public TentativeBatches tentative() {
+            throw new UnsupportedOperationException();
+        }
+
         @Override
         public void commit(Runnable then) {
             then.run();

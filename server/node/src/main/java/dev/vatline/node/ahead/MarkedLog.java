@@ -1,0 +1,103 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
+import dev.vatline.log.Leadership;
+import dev.vatline.log.TentativeBatches;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** From version 6, a batch that may die is {@linkplain TentativeBatches tentative}. See journal/final-marks.md. */
+final class MarkedLog implements BatchLog {
+    private final Leadership log;
+    private final TentativeBatches tentative;
+    private final ArrayDeque<Long> undecidedNumbers = new ArrayDeque<>();
+
+    /** How many batches are settled, and have no mark yet. */
+    private int settled;
+
+    MarkedLog(Leadership log) {
+        this.log = log;
+        tentative = log.tentative();
+    }
+
+    static Inheritance inherit(Leadership log) {
+        return new Inheritance(
+                log.tentative().inherited().stream().map(MarkedLog::read).toList(), log.tentative()::keep);
+    }
+
+    @Override
+    public Rows rows() {
+        return log.rows();
+    }
+
+    @Override
+    public long writtenBytes() {
+        return tentative.writtenBytes();
+    }
+
+    @Override
+    public boolean hasUndecided() {
+        return settled > 0 || !undecidedNumbers.isEmpty();
+    }
+
+    /** A mark for only some of them waits for the next tentative batch. */
+    @Override
+    public boolean settle(long throughNumber) {
+        while (!undecidedNumbers.isEmpty() && undecidedNumbers.element() <= throughNumber) {
+            undecidedNumbers.remove();
+            settled++;
+        }
+        return settled > 0 && undecidedNumbers.isEmpty();
+    }
+
+    @Override
+    public void markNow() {
+        tentative.markAllFinal();
+        undecidedNumbers.clear();
+        settled = 0;
+    }
+
+    @Override
+    public void commit(@Nullable UndecidedBatch batch, boolean confirms, Runnable then) {
+        if (batch != null) {
+            int finals = settled;
+            settled = 0;
+            undecidedNumbers.add(batch.number());
+            tentative.commit(write(batch), finals, then);
+            return;
+        }
+        if (undecidedNumbers.isEmpty()) {
+            markNow();
+        }
+        if (confirms) {
+            log.confirm(then);
+        } else {
+            log.commit(then);
+        }
+    }
+
+    private static byte[] write(UndecidedBatch batch) {
+        return new Encoder()
+                .number(batch.term())
+                .number(batch.number())
+                .list(batch.needs(), BatchId::write)
+                .list(batch.causes(), BatchId::write)
+                .number(batch.lastEarly())
+                .flag(batch.isFlagUp())
+                .finish();
+    }
+
+    private static UndecidedBatch read(byte[] note) {
+        return Decoder.whole(
+                note,
+                in -> new UndecidedBatch(
+                        in.amount(),
+                        in.amount(),
+                        in.list(BatchId::read),
+                        in.list(BatchId::read),
+                        in.amount(),
+                        in.flag()));
+    }
+}
