@@ -137,6 +137,14 @@ public abstract class Durable<S> {
         return CurrentTurn.get().caller();
     }
 
+    /**
+     * Appends an item to a topic. It is saved with this turn, and every subscriber gets it as an {@link Event}, after this vat's earlier
+     * ones. It must be a value with no references, of up to 256 KiB. See docs/events.md.
+     */
+    protected static void emit(String topic, Object item) {
+        CurrentTurn.get().emit(topic, item);
+    }
+
     protected static <T extends @Nullable Object> Deferred<T> newPromise() {
         return CurrentTurn.get().newPromise();
     }

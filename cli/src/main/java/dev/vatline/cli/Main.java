@@ -38,6 +38,7 @@ import dev.vatline.cli.programs.NewCommand;
 import dev.vatline.cli.programs.ProgramsCommand;
 import dev.vatline.cli.programs.RollbackCommand;
 import dev.vatline.cli.programs.ServicesCommand;
+import dev.vatline.cli.programs.TopicsCommand;
 import dev.vatline.cli.programs.TypeScriptCommand;
 import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
@@ -74,6 +75,7 @@ public final class Main {
             TypeScriptCommand.class,
             VatsCommand.class,
             ServicesCommand.class,
+            TopicsCommand.class,
             CallCommand.class,
             EnvCommand.class,
             NodeCommand.class,

@@ -14,6 +14,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.values.service.LaneName;
+import dev.vatline.values.topic.Subscriber;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -289,6 +290,21 @@ public final class Client implements Directory, AutoCloseable {
         var attempts = new MethodAttempts(session, environment.threads(), Offers.target(type, object));
         return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts)
                 .vouchedForBy(new SecondLine(loop, service, secondSessions));
+    }
+
+    /**
+     * Makes this process a reader for a service that subscribes to topics. The handler gets batches, several at once if they are from
+     * different kernels. Returning acknowledges a batch, and after any exception it comes again. See docs/events.md.
+     */
+    public <T> Worker subscribe(String service, Class<T> type, EventHandler<T> handler) {
+        return serve(service, Subscriber.class, batch -> {
+            try {
+                handler.handle(batch.events(type, session.scope));
+                return Promise.done();
+            } catch (Exception error) {
+                throw new IllegalStateException("a batch of " + batch.topic() + " was not taken: " + error, error);
+            }
+        });
     }
 
     /** In an exported or a worker's method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */

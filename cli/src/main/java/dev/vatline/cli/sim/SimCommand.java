@@ -157,7 +157,7 @@ public final class SimCommand implements Callable<Integer> {
         }
         Setting setting = cluster(ofSeed);
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
-                ? setting.withServices()
+                ? setting.withEvents().withServices()
                 : setting;
         return moves ? setting.withMoves() : setting;
     }

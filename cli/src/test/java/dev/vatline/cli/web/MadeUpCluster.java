@@ -143,7 +143,8 @@ final class MadeUpCluster {
                 List.of(vat),
                 kernel == 599 ? List.of(new Workload.Inbox(vat, 917)) : List.of(),
                 List.of(),
-                false);
+                false,
+                Optional.empty());
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

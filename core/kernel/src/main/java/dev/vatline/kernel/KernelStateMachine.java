@@ -25,6 +25,7 @@ import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -342,7 +343,8 @@ final class KernelStateMachine implements Kernel {
                         .toList(),
                 hosting.meters.longestInboxes(limit),
                 hosting.unanswered(limit),
-                hosting.moving.isActive());
+                hosting.moving.isActive(),
+                Optional.of(hosting.topics.lags()).filter(lags -> !lags.isEmpty()));
     }
 
     @Override

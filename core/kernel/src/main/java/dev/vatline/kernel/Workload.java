@@ -1,7 +1,9 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.topic.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a kernel tells an operator of its vats' work.
@@ -10,9 +12,15 @@ import java.util.List;
  * @param inboxes the few longest
  * @param unanswered the few that most need attention
  * @param movesVats whether a vat is leaving or arriving, or has just left
+ * @param lags of its topics' subscribers. It is absent if there are none, as from release 0.5.0.
  */
 public record Workload(
-        int kernel, List<VatLoad> busiest, List<Inbox> inboxes, List<Unanswered> unanswered, boolean movesVats) {
+        int kernel,
+        List<VatLoad> busiest,
+        List<Inbox> inboxes,
+        List<Unanswered> unanswered,
+        boolean movesVats,
+        Optional<List<Lag>> lags) {
     /** What waits is mail that the vat has not read, steps that are ready to run, and calls for its parked or slowed objects. */
     public record Inbox(VatLoad load, long waiting) {
         private static final int FAR_SECONDS = 5;

@@ -1,6 +1,7 @@
 package dev.vatline.wire;
 
 import dev.vatline.base.Names;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,16 @@ public sealed interface Act {
      * when those have arrived. This act comes just before it.
      */
     record Trail(long reference) implements OfVat {}
+
+    /** Appends an entry to a topic. From cluster version 6 on. */
+    record Emit(String topic, byte[] item) implements OfVat {}
+
+    /**
+     * Says how far each of a topic's subscribers has got in this kernel. Only the system vat can.
+     *
+     * @param wakesHost whether some subscriber waits for the next entry
+     */
+    record PassEntries(String topic, Map<String, ReadPosition> positions, boolean wakesHost) implements OfVat {}
 
     /** Gives an idempotency key to the {@link Requester} of the turn's later sends. Only the system vat can. */
     record UseKey(String key) implements OfVat {}

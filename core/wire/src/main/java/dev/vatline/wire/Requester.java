@@ -22,6 +22,11 @@ public record Requester(String holder, @Nullable String key, boolean isDirect) {
         return isDirect ? new Requester(holder, key, false) : this;
     }
 
+    /** About how much room it takes. */
+    public int length() {
+        return holder.length() + (key == null ? 0 : key.length());
+    }
+
     public void write(Encoder out) {
         out.tag((key == null ? 0 : HAS_KEY) | (isDirect ? IS_DIRECT : 0)).text(holder);
         if (key != null) {

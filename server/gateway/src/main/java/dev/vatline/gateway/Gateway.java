@@ -7,6 +7,7 @@ import dev.vatline.gateway.console.Monitoring;
 import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.session.UnsentAnswers;
 import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.topic.TopicPoll;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.gateway.web.WebServer;
 import dev.vatline.node.WebPort;
@@ -20,6 +21,7 @@ public final class Gateway extends WebServer {
         var sessions = new WebSessions(site, memory, new UnsentAnswers(budgetBytes, System::nanoTime));
         CapnWeb.addRoutes(routes, sessions, memory);
         PlainCall.addRoutes(routes, sessions);
+        TopicPoll.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);
         Console.addRoutes(routes, site.node());
     }

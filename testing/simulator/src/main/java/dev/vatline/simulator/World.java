@@ -146,6 +146,13 @@ public final class World {
         return administer(desk -> desk.rollBackParking(program, Optional.empty()));
     }
 
+    /** Has a service read a topic. A client of this world can then {@linkplain Client#subscribe take} its entries. */
+    public void subscribe(String topic, String service) {
+        try (Client client = client(map().node(0).region())) {
+            client.await(client.frontDesk().changeSubscriber(topic, service, true));
+        }
+    }
+
     /** Has every request carry its caller, for vats on the class path. Deploying a program that asks for one does this by itself. */
     public void carryCallers() {
         AdminClient operator = operator(map().node(0).region());

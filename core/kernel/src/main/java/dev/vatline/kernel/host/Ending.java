@@ -4,6 +4,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Sessions;
+import dev.vatline.kernel.topic.Topics;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.ObjectStore;
@@ -21,10 +22,11 @@ record Ending(
         ObjectThrottle pacing,
         Parking parking,
         Sessions sessions,
+        Topics topics,
         Protocol protocol) {
     private static final int STEP_ROWS = 8;
 
-    /** Returns false once the vat is gone. */
+    /** Returns false once the vat is gone, or only waits for its topics' subscribers. */
     boolean step(Vat vat) {
         if (!vat.notices.isEmpty()) {
             vats.notices.pop(vat.id, vat.notices);
@@ -34,6 +36,9 @@ record Ending(
                 && !pacing.dismantle(vat.id)
                 && !parking.dismantle(vat)
                 && !removeRows(vat.id, vat.isSession)) {
+            if (!vat.isSession && !topics.release(vat.id)) {
+                return false;
+            }
             vats.remove(vat.id);
             protocol.connections.end(vat.id);
             protocol.homes.removeIfOver(vat.id);

@@ -26,6 +26,7 @@ import dev.vatline.kernel.session.Sessions;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.topic.Topics;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Unanswered;
@@ -70,6 +71,7 @@ public final class Hosting {
     public final Moving moving;
     public final Emptying emptying;
     public final VatMeters meters;
+    public final Topics topics;
     private final Supplier<Stream<Unanswered>> unanswered;
     private final int self;
     private final Vats vats;
@@ -95,8 +97,9 @@ public final class Hosting {
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, moves, continuations, protocol);
         ParkedTurns parkedTurns = new ParkedTurns(store, vats);
+        topics = new Topics(store, vats, heap, protocol, surroundings);
         Effects effects = new Effects(
-                store, vats, heap, continuations, parkedTurns, this::startMove, this::openSession, protocol);
+                store, vats, heap, continuations, parkedTurns, topics, this::startMove, this::openSession, protocol);
         ObjectThrottle pacing = new ObjectThrottle(store, vats, alarms, protocol);
         heldTurns = new HeldTurns(store, vats, continuations, settings.caps().turnBytes());
         turns = new Turns(
@@ -151,7 +154,7 @@ public final class Hosting {
         breaking = new Breaking(store, vats, pacing, parking, openCalls, continuations.cutWaits, protocol);
         decisions = new Decisions(store);
         cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports, protocol.places);
-        Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
+        Ending ending = new Ending(vats, heap, continuations, pacing, parking, sessions, topics, protocol);
         scheduler = new Scheduler(
                 vats,
                 heap,
@@ -176,7 +179,7 @@ public final class Hosting {
                 moves,
                 new Leaving(
                         store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol, surroundings::isRetiring),
-                new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
+                new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, topics, protocol),
                 protocol.router,
                 vatRows.pageBytes);
         emptying = new Emptying(vats, moves, moving);

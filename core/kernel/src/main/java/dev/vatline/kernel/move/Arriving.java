@@ -10,6 +10,7 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.topic.Topics;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.Continuations;
 import dev.vatline.kernel.vat.MoveIn;
@@ -30,6 +31,7 @@ public record Arriving(
         VatRows rows,
         Continuations continuations,
         ParkedTurns parkedTurns,
+        Topics topics,
         Protocol protocol) {
     /** An offer may be that of a move which was given up long ago. Its cancellation then follows it. */
     void offered(MoveFrame.Signal offer, boolean isClosed) {
@@ -85,6 +87,7 @@ public record Arriving(
         vat.isScheduled = false;
         vats.wake(vat);
         continuations.timers.resume(move.vat);
+        topics.arrive(move.vat);
         // An upgrade may have come while its parked turns were in neither kernel.
         if (store.tableOf(Space.STALLS).minors(move.vat, 0, 1).length > 0) {
             parkedTurns.retryAll(vat.program);

@@ -115,7 +115,9 @@ public final class VatRows {
         long left = bytes;
         while (walk.space < spaces.size() && left > 0) {
             Space space = spaces.get(walk.space);
-            long[] parents = store.tableOf(parentOf(space)).minors(vat, walk.parent, KEYS_AT_ONCE);
+            long[] parents = space == Space.OBJECT_ROWS
+                    ? heap.rowOwners(vat, walk.parent, KEYS_AT_ONCE)
+                    : store.tableOf(parentOf(space)).minors(vat, walk.parent, KEYS_AT_ONCE);
             for (int i = 0; i < parents.length && left > 0; i++) {
                 left -= visitUnder(vat, space, parents[i], walk, left, visitor);
             }

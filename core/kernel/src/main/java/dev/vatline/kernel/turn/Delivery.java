@@ -3,6 +3,7 @@ package dev.vatline.kernel.turn;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.topic.TopicReader;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
@@ -189,6 +190,11 @@ public interface Delivery {
      */
     default void whenDecided(Consumer<Boolean> listener) {
         listener.accept(true);
+    }
+
+    /** For a host alone. */
+    default TopicReader topics() {
+        throw new UnsupportedOperationException("there is no kernel");
     }
 
     /** One of a kernel's vats. */

@@ -101,4 +101,9 @@ public interface Surroundings {
     default boolean carriesCaller(String holder) {
         return false;
     }
+
+    /** The message that has a host offer a topic's entries to its subscribers, or null if there is none. */
+    default @Nullable Value requestToOffer(String topic) {
+        return null;
+    }
 }

@@ -10,6 +10,7 @@ import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.topic.Topics;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
@@ -27,6 +28,7 @@ public record Effects(
         ObjectStore heap,
         Continuations continuations,
         ParkedTurns parkedTurns,
+        Topics topics,
         Consumer<Act.MoveVat> moveVat,
         Consumer<Act.OpenSession> openSession,
         Protocol protocol) {
@@ -190,6 +192,8 @@ public record Effects(
                     parkedTurns.retry(id);
                 }
             }
+            case Act.Emit emit -> topics.emit(actor, emit.topic(), emit.item());
+            case Act.PassEntries pass -> topics.pass(pass);
             case Act.RetryParked(String program) -> installed(program);
             case Act.OpenSession open -> openSession.accept(open);
             case Act.MoveVat move -> moveVat.accept(move);

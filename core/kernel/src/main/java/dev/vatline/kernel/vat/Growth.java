@@ -62,6 +62,7 @@ final class Growth {
         return switch (act) {
             case Act.Save save -> weigh(save.state());
             case Act.Put put -> weigh(put, put.row());
+            case Act.Emit emit -> 2L * ITEM_BYTES + emit.topic().length() + emit.item().length;
             case Act.Await step -> weigh(step.message());
             case Act.AwaitCut step -> weigh(step.message());
             case Act.Resolve(long _, Outcome.Data(Value value)) when !isLastWord(value) -> weigh(value);
@@ -88,7 +89,7 @@ final class Growth {
         switch (act) {
             case Act.Save save -> mention(save.state(), 1);
             case Act.Put put -> mention(put.row(), 1);
-            case Act.Resolve _ -> {}
+            case Act.Resolve _, Act.Emit _ -> {}
             default -> {
                 stepBytes += bytes;
                 return;

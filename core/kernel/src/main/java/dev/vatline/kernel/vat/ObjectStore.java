@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' saved fields and rows. What they mention stays in their vat's c-list. */
@@ -74,6 +75,17 @@ public final class ObjectStore {
     /** Up to {@code limit} of the objects that a vat has, from {@code first} up. */
     public long[] objects(long vat, long first, int limit) {
         return states.minors(vat, first, limit);
+    }
+
+    /** The same for those that can own rows. They include the vat itself, which has its topics' entries. */
+    public long[] rowOwners(long vat, long first, int limit) {
+        long[] objects = objects(vat, first, limit);
+        return vat < first
+                ? objects
+                : LongStream.concat(LongStream.of(vat), Arrays.stream(objects))
+                        .sorted()
+                        .limit(limit)
+                        .toArray();
     }
 
     @Nullable
@@ -190,7 +202,7 @@ public final class ObjectStore {
         if (weighing == null) {
             return false;
         }
-        long[] objects = objects(vat, weighing.object(), STEP_ROWS);
+        long[] objects = rowOwners(vat, weighing.object(), STEP_ROWS);
         int rowsLeft = STEP_ROWS;
         long bytesLeft = Limits.PAGE_BYTES;
         for (long object : objects) {

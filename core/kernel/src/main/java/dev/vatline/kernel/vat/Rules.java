@@ -9,6 +9,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.TopicEntry;
 import dev.vatline.wire.Value;
 import java.util.Arrays;
 import java.util.List;
@@ -173,6 +174,11 @@ public final class Rules {
                 use(object);
             }
             case Act.Cancel _ -> {}
+            case Act.Emit emit -> {
+                limit("the size in bytes of a topic's entry", emit.item().length, TopicEntry.ITEM_BYTES);
+                sizeBytes += emit.item().length;
+            }
+            case Act.PassEntries _ -> require(Names.isHost(actor.object()), "cannot pass entries", actor.object());
             case Act.UseKey _ -> require(Names.isHost(actor.object()), "cannot name keys", actor.object());
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());

@@ -102,6 +102,8 @@ final class Uses {
                     Act.EndVat _,
                     Act.Locate _,
                     Act.UseKey _,
+                    Act.Emit _,
+                    Act.PassEntries _,
                     Act.MoveVat _,
                     Act.RetryParked _,
                     Act.OpenSession _,

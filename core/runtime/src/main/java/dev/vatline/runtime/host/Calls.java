@@ -255,4 +255,24 @@ interface Calls {
         /** At every kernel. It answers once that kernel's requests carry their callers. From cluster version 6 on. */
         Promise<Void> awaitCallers();
     }
+
+    /** At the topic's shard. These and the feeder's are sent from cluster version 6. */
+    interface OfSubscriptions {
+        Promise<Void> setSubscription(String topic, String subscriber, boolean isWanted);
+
+        /** Sends a kernel the topic's subscribers, now and whenever they change. */
+        Promise<Void> followTopic(String topic, int kernel);
+
+        Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel);
+
+        /** At every shard. */
+        Promise<List<FrontDesk.Subscription>> listSubscriptionsOfShard();
+    }
+
+    interface OfTopicFeeder {
+        /** From its own kernel, which has entries that a subscriber waits for, or more to delete. */
+        void offerEntries(String topic);
+
+        Promise<Void> setSubscribers(String topic, Set<String> subscribers);
+    }
 }

@@ -47,6 +47,7 @@ record DirectoryJob(
                 parts.of(ProgramsJob.class).installed(),
                 RegistryJob.registry(parts),
                 KeysJob.lost(parts),
+                TopicsJob.feeder(parts),
                 parts.hosts);
     }
 }

@@ -24,6 +24,8 @@ interface Host
                 Calls.OfTickets,
                 Calls.OfReleases,
                 Calls.OfCallerSwitch,
+                Calls.OfSubscriptions,
+                Calls.OfTopicFeeder,
                 Calls.OfRegistry,
                 Calls.OfStoredVersions,
                 Calls.OfRelisting {}

@@ -20,6 +20,8 @@ interface HostSteps
                 Steps.OfSchemaHistory,
                 Steps.OfReleases,
                 Steps.OfCallerSwitch,
+                Steps.OfSubscriptions,
+                Steps.OfTopicFeeder,
                 Steps.OfRegistry,
                 Steps.OfStoredVersions,
                 Steps.OfRelisting {}

@@ -23,6 +23,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.NamesOnly;
 import dev.vatline.values.OtherVersions;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
@@ -183,6 +184,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public Value requestToAudit(Delivery host, List<Object> entry, boolean isCopy) {
         return Values.message(isCopy ? "auditCopy" : "audit", entry, new TurnScope(host));
+    }
+
+    @Override
+    public Value requestToOffer(String topic) {
+        return Values.message("offerEntries", List.of(topic), NamesOnly.SCOPE);
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.vatline.values.directory.ShownNames;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.topic.TopicNames;
 import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
@@ -123,6 +124,29 @@ record Reception(
                 .busyHere(name, hosts.scope())
                 .orElseGet(() -> findService(name))
                 .join();
+    }
+
+    @Override
+    public Promise<Void> changeSubscriber(String topic, String subscriber, boolean isWanted) {
+        require(Role.ADMINISTER, "change subscribers");
+        requireVersionSix("topics");
+        TopicNames.check(topic);
+        Refusals.checkName("subscriber", subscriber);
+        var changed = hosts.shardOf(topic).setSubscription(topic, subscriber, isWanted);
+        return audited(isWanted ? "subscribe" : "unsubscribe", topic, subscriber, changed, HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<List<Promise<List<Subscription>>>> subscriptions() {
+        require(Role.OBSERVE, "list subscribers");
+        requireVersionSix("topics");
+        return Promise.of(hosts.askEveryShard(Host::listSubscriptionsOfShard));
+    }
+
+    private void requireVersionSix(String feature) {
+        if (hosts.topology().clusterVersion() < Versions.V6) {
+            throw new Refusal(feature + " need cluster version 6: see `vatline cluster-version`");
+        }
     }
 
     private Service findService(String name) {

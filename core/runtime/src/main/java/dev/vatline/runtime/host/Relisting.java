@@ -30,6 +30,7 @@ record Relisting(
         Table<String, Installation> installed,
         Registry registry,
         LostKeys lostKeys,
+        TopicFeeder topics,
         Hosts hosts)
         implements Calls.OfRelisting, Steps.OfRelisting {
     /** How often a step that waits for the last repair looks again. */
@@ -87,6 +88,7 @@ record Relisting(
         lostKeys.start();
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
+        parts.addAll(topics.relist(heirs));
         for (Table.Row<String, Installation> program :
                 installed.read(installed.all(), MOST_PROGRAMS).rows()) {
             int heir = heirs.get(hosts.shardNumber(program.key()));

@@ -203,4 +203,14 @@ interface Steps {
 
         Promise<Void> callersHeard();
     }
+
+    interface OfSubscriptions {
+        Promise<Void> followTopic(String topic, int kernel);
+    }
+
+    interface OfTopicFeeder {
+        void batchAnswered(TopicFeeder.Sent sent, Promise<?> answer);
+
+        void batchRested(TopicFeeder.Sent sent);
+    }
 }

@@ -21,6 +21,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
             new Job(SessionsJob.class, SessionsJob.PARTS),
             new Job(ProgramsJob.class, ProgramsJob.PARTS),
             new Job(RegistryJob.class, RegistryJob.PARTS),
+            new Job(TopicsJob.class, TopicsJob.PARTS),
             new Job(AuditJob.class, AuditJob.PARTS));
 
     /** By name, which is all that a row's key says of its table. Two tables with one name fail here. */

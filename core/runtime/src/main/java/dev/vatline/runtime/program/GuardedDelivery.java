@@ -2,6 +2,8 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.topic.TopicLog;
+import dev.vatline.kernel.topic.TopicReader;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
@@ -277,5 +279,21 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public @Nullable Requester requester() {
         return kernel.requester();
+    }
+
+    /** Only a host's own code reads them, which is never deep in its stack. */
+    @Override
+    public TopicReader topics() {
+        return new TopicReader() {
+            @Override
+            public TopicLog log(String topic) {
+                return GuardedDelivery.this.read(() -> kernel.topics().log(topic));
+            }
+
+            @Override
+            public Page read(String topic, long from) {
+                return GuardedDelivery.this.read(() -> kernel.topics().read(topic, from));
+            }
+        };
     }
 }

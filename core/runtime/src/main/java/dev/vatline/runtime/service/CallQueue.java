@@ -194,6 +194,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         add(lane, globalId(), message, answer);
     }
 
+    @Override
+    public Promise<Object> offer(String lane, Packed message) {
+        Deferred<Object> answer = newPromise();
+        accept(lane, message, answer.resolver());
+        return answer.promise();
+    }
+
     private void add(String lane, UUID key, Packed message, Resolver<Object> answer) {
         if (isFull()) {
             resolve(answer, Unattempted.full(policy.backlogBytes()));

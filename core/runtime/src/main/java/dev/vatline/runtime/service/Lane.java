@@ -8,13 +8,14 @@ import dev.vatline.base.CallId;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
-import dev.vatline.runtime.vat.Uuids;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.Uuids;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
 import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.topic.Subscriber;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
@@ -44,6 +45,8 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         String method = Values.methodOf(message);
         if (method.equals(WorkerDesk.EXCHANGE)) {
             return Unattempted.onlyForWorkers();
+        } else if (method.equals(Subscriber.RECEIVE)) {
+            return Unattempted.onlyForHosts();
         } else if (method.equals(BREAK)) {
             breakOff();
             return Outcome.Data.NOTHING;

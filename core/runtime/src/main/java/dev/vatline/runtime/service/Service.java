@@ -49,4 +49,7 @@ public interface Service extends Remote {
 
     /** From a {@link Desk}. */
     Promise<WorkerDesk.Batch> exchange(long worker, List<WorkerDesk.Report> reports, int room, boolean posts);
+
+    /** From a host, which has one call at a time in its lane. From cluster version 6 on. */
+    Promise<Object> offer(String lane, Packed message);
 }

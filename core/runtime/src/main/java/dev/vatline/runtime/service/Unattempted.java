@@ -30,6 +30,10 @@ final class Unattempted {
         return failure("UnknownMethod", "only a worker's desk takes " + WorkerDesk.EXCHANGE);
     }
 
+    static Outcome.Failure onlyForHosts() {
+        return failure("UnknownMethod", "only the cluster itself can send a topic's entries");
+    }
+
     static Outcome.Failure gaveUp(String why) {
         return failure("ServiceGaveUp", why);
     }

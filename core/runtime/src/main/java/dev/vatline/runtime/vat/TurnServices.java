@@ -11,18 +11,23 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
+import dev.vatline.values.Uuids;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
+import dev.vatline.values.topic.Batch;
+import dev.vatline.values.topic.TopicNames;
 import dev.vatline.wire.Act;
-import dev.vatline.wire.Requester;
+import dev.vatline.wire.Value;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -65,11 +70,23 @@ final class TurnServices extends CurrentTurn {
 
     @Override
     public Caller caller() {
-        Requester requester = delivery.requester();
-        if (requester == null) {
-            throw new Caller.Unknown();
+        return Batch.callerOf(delivery.requester()).orElseThrow(Caller.Unknown::new);
+    }
+
+    @Override
+    public void emit(String topic, Object item) {
+        TopicNames.check(topic);
+        if (scope.clusterVersion() < Versions.V6) {
+            throw new IllegalStateException("emit needs cluster version 6: see `vatline cluster-version`");
         }
-        return new Caller(requester.holder(), Optional.ofNullable(requester.key()), requester.isDirect());
+        Value value = Values.encode(Objects.requireNonNull(item, "cannot emit null"), scope);
+        if (value.references().length > 0) {
+            throw ValueException.unsupported(
+                    "a topic's entry leaves the cluster, so it can have no reference or promise");
+        }
+        // The entry has the turn's time, which must be confirmed.
+        var _ = delivery.readTime();
+        scope.add(new Act.Emit(topic, value.bytes()), value.sizeBytes());
     }
 
     @Override

@@ -196,4 +196,13 @@ public interface FrontDesk extends Remote {
 
     /** Stops refusing, with {@code KeyLost}, the keys and sessions that abandoned kernels may have had. */
     Promise<Void> forgetLostKeys();
+
+    /** A service that reads a topic. */
+    record Subscription(String topic, String subscriber) {}
+
+    /** Adds a subscriber, or removes it. The answer comes once every kernel that has the topic's entries knows. */
+    Promise<Void> changeSubscriber(String topic, String subscriber, boolean isWanted);
+
+    /** Those of each shard. */
+    Promise<List<Promise<List<Subscription>>>> subscriptions();
 }

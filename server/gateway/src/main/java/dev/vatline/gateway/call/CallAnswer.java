@@ -23,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the outcome of one chain of calls into its status and its JSON. */
-final class CallAnswer {
+public final class CallAnswer {
     /**
      * What a host says of the request itself. Its other failures also come as thrown: a lost shard's, or that of an earlier
      * attempt's result that has grown too large to send.
@@ -205,14 +205,14 @@ final class CallAnswer {
     }
 
     /** A type has a status of its own only if nothing ran: a vat may pass on a failure of any type after it has acted. */
-    static HttpReply show(Failure failure) {
+    public static HttpReply show(Failure failure) {
         int status = switch (failure.certainty()) {
             case UNKNOWN -> 502;
             case THREW -> 422;
             case NOT_RUN ->
                 switch (failure.type()) {
                     case "NotAllowed" -> 403;
-                    case "NoSuchVat" -> 404;
+                    case "NoSuchVat", "NoSuchService" -> 404;
                     case "KeyReused" -> 409;
                     case "ConnectionCut", "ConnectionRefused", "SessionEnded", "Unavailable", "Unreachable" -> 503;
                     default -> 422;

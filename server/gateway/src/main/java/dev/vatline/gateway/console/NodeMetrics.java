@@ -3,6 +3,7 @@ package dev.vatline.gateway.console;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.topic.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.EarlyPacketCounts;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -51,6 +53,7 @@ final class NodeMetrics {
         writeEarlyPackets(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeUnanswered(report.activity().kernels(), out);
+        writeLags(report.activity().kernels(), out);
         writeBacklogs(report.backlogs(), mayName, out);
     }
 
@@ -195,6 +198,23 @@ final class NodeMetrics {
                         backlog.undeliveredBytes(),
                         Long::sum));
         named.forEach((ends, bytes) -> out.add(bytes, "source", ends.getFirst(), "to_kernel", ends.getLast()));
+    }
+
+    private static void writeLags(List<Workload> kernels, Exposition out) {
+        out.gauge("vatline_topic_lag_entries", "Entries of a topic that a subscriber has not acknowledged.");
+        eachLag(kernels, (lag, labels) -> out.add(lag.entries(), labels));
+        out.gauge("vatline_topic_lag_seconds", "The age of the oldest of those entries.");
+        eachLag(kernels, (lag, labels) -> out.addSeconds(lag.ageMillis() * 1000, labels));
+    }
+
+    private static void eachLag(List<Workload> kernels, BiConsumer<Lag, String[]> action) {
+        for (Workload kernel : kernels) {
+            for (Lag lag : kernel.lags().orElse(List.of())) {
+                action.accept(lag, new String[] {
+                    "kernel", kernel(kernel.kernel()), "topic", lag.topic(), "subscriber", lag.subscriber()
+                });
+            }
+        }
     }
 
     private static void writeUnanswered(List<Workload> kernels, Exposition out) {

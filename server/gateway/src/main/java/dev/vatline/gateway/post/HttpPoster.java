@@ -17,6 +17,7 @@ import dev.vatline.values.Values;
 import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk.Job;
+import dev.vatline.values.topic.Batch;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -163,6 +164,10 @@ record HttpPoster(
     }
 
     private String bodyOf(Value message) {
+        Optional<Batch> batch = Batch.in(message);
+        if (batch.isPresent()) {
+            return JsonValues.write(Map.of("events", batch.get().plain()));
+        }
         List<?> call = (List<?>) Objects.requireNonNull(plain(Values.decode(message, Object.class, scope)));
         return JsonValues.write(
                 new TreeMap<>(Map.of("method", call.getFirst(), "arguments", call.subList(1, call.size())))

@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.topic.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.load.ListedMove;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -199,6 +201,28 @@ public final class Health {
         return work;
     }
 
+    private Stream<String> farLags() {
+        return reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .flatMap(kernel -> kernel.lags().orElse(List.of()).stream())
+                .collect(Collectors.toMap(
+                        lag -> lag.topic() + " " + lag.subscriber(), lag -> lag, Lag::plus, TreeMap::new))
+                .values()
+                .stream()
+                .filter(Lag::isFar)
+                .map(lag -> Labels.printable(
+                        ("entries of the topic %s that %s: %d, the oldest for %d s%s. They count toward their vats' quotas, and those of"
+                                        + " an ended vat hold up its kernel's retirement. See `vatline topics`")
+                                .formatted(
+                                        lag.topic(),
+                                        lag.subscriber().isEmpty()
+                                                ? "wait for a first subscriber"
+                                                : lag.subscriber() + " has not read",
+                                        lag.entries(),
+                                        lag.ageMillis() / 1000,
+                                        lag.trouble().isEmpty() ? "" : ", because of " + lag.trouble())));
+    }
+
     private Stream<String> unanswered(Predicate<Unanswered> isNews) {
         return reports.nodes().stream()
                 .flatMap(node -> node.activity().kernels().stream())
@@ -297,7 +321,8 @@ public final class Health {
                         CertificateWarnings.notices(reports).stream(),
                         ofTime,
                         ofInboxes,
-                        unanswered(Unanswered::isSlow))
+                        unanswered(Unanswered::isSlow),
+                        farLags())
                 .flatMap(Function.identity())
                 .toList();
     }

@@ -39,6 +39,8 @@ public enum Chore {
     CALL_SERVICE,
     /** Runs {@link KeyedPosts} beside the programs. */
     POST_WITH_KEYS,
+    /** Runs {@link EventTraffic} beside the programs. */
+    EMIT,
     /** Raises the version of a cluster that began at the oldest one of this release. */
     RAISE,
     /** Gives a cluster with three replicas six. */

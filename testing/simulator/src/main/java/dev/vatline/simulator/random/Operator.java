@@ -76,6 +76,7 @@ final class Operator {
     private @Nullable Landlord landlord;
     private @Nullable ServiceTraffic traffic;
     private @Nullable KeyedPosts posts;
+    private @Nullable EventTraffic events;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -110,6 +111,7 @@ final class Operator {
         }
         traffic = has(Chore.CALL_SERVICE) ? new ServiceTraffic(world, setting, this::configure) : null;
         posts = has(Chore.POST_WITH_KEYS) ? new KeyedPosts(world, setting, this::configure) : null;
+        events = has(Chore.EMIT) ? new EventTraffic(world, setting, this::configure) : null;
         if (has(Chore.REVOKE)) {
             world.await(
                     amend(new MetadataChange.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
@@ -135,6 +137,7 @@ final class Operator {
         }
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
+        Optional.ofNullable(events).ifPresent(EventTraffic::start);
         if (setting.retiresKernels()) {
             retiring = new RetiringOperator(world, admin());
             retiring.start(setting, safeKernel);
@@ -228,6 +231,7 @@ final class Operator {
         unfinished.forEach(world::await);
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
+        Optional.ofNullable(events).ifPresent(EventTraffic::finish);
         awaitHealth();
         if (setting.finalReplicas() > setting.replicas()) {
             awaitGrowth();

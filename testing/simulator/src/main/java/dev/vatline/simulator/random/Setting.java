@@ -101,7 +101,8 @@ public record Setting(
                 Chore.DISTURB_CLOCKS,
                 Chore.CALL_SERVICE,
                 Chore.POST_WITH_KEYS,
-                Chore.GROW_TO_SIX));
+                Chore.GROW_TO_SIX,
+                Chore.EMIT));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -232,6 +233,11 @@ public record Setting(
     public Setting withServices() {
         boolean losesCalls = isCut() || chores.contains(Chore.ABANDON) || chores.contains(Chore.BACK_UP);
         return isTimed || losesCalls ? this : withChore(Chore.CALL_SERVICE).withChore(Chore.POST_WITH_KEYS);
+    }
+
+    /** This run, with topics beside its programs, unless their checker could not judge it. */
+    public Setting withEvents() {
+        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.EMIT);
     }
 
     Setting withChore(Chore chore) {

@@ -1,4 +1,4 @@
-package dev.vatline.runtime.vat;
+package dev.vatline.values;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
@@ -13,7 +13,7 @@ public final class Uuids {
     private Uuids() {}
 
     /** A UUID of RFC 9562's version 4, with 60 of the random bits, and the whole of the name's maker and serial number. */
-    static UUID of(long prefix, long name) {
+    public static UUID of(long prefix, long name) {
         return new UUID((prefix & ~VERSION_BITS) | VERSION_4, RFC_VARIANT | name >>> 2);
     }
 

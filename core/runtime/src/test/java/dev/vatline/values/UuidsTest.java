@@ -1,4 +1,4 @@
-package dev.vatline.runtime.vat;
+package dev.vatline.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

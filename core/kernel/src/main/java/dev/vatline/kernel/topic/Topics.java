@@ -1,0 +1,227 @@
+package dev.vatline.kernel.topic;
+
+import dev.vatline.base.CallId;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.topic.TopicRows.Head;
+import dev.vatline.kernel.topic.TopicRows.Pointer;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Surroundings;
+import dev.vatline.kernel.vat.ObjectStore;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.ReadPosition;
+import dev.vatline.wire.TopicEntry;
+import dev.vatline.wire.Value;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Saves the entries that one kernel's vats emit, gives them to its host, and deletes them once its subscribers have passed them. */
+public final class Topics implements TopicReader {
+    /** A move's last step visits each. */
+    static final int MOST_IN_A_VAT = 100;
+
+    /** Each has rows for good. */
+    static final int MOST_IN_A_KERNEL = 1000;
+
+    /** One step reads or deletes no more, or only one entry if that is larger. */
+    private static final int STEP_ENTRIES = 2000;
+
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final Store store;
+    private final Vats vats;
+    private final Protocol protocol;
+    private final Surroundings surroundings;
+    private final TopicRows rows;
+
+    public Topics(Store store, Vats vats, ObjectStore heap, Protocol protocol, Surroundings surroundings) {
+        this.store = store;
+        this.vats = vats;
+        this.protocol = protocol;
+        this.surroundings = surroundings;
+        rows = new TopicRows(heap, store.kernel());
+    }
+
+    /** Why a turn may not begin the topics that it would, or null. */
+    public Outcome.@Nullable Failure check(long vat, List<Act> acts) {
+        Set<String> begun = null;
+        for (int i = 0; i < acts.size(); i++) {
+            if (acts.get(i) instanceof Act.Emit emit && rows.head(vat, emit.topic()) == null) {
+                begun = begun == null ? new HashSet<>() : begun;
+                begun.add(emit.topic());
+            }
+        }
+        return begun == null ? null : checkBegun(vat, begun);
+    }
+
+    private Outcome.@Nullable Failure checkBegun(long vat, Set<String> begun) {
+        int ofVat = rows.heads(vat).size() + begun.size();
+        if (ofVat > MOST_IN_A_VAT) {
+            return Errors.overLimit("the number of a vat's topics", ofVat, MOST_IN_A_VAT);
+        }
+        long newHere = begun.stream().filter(topic -> rows.log(topic) == null).count();
+        long ofKernel = newHere == 0 ? 0 : rows.logs(MOST_IN_A_KERNEL).size() + newHere;
+        return ofKernel > MOST_IN_A_KERNEL
+                ? Errors.overLimit("the number of topics", ofKernel, MOST_IN_A_KERNEL)
+                : null;
+    }
+
+    public void emit(Actor actor, String topic, byte[] item) {
+        long vat = actor.vat();
+        TopicLog log = log(topic);
+        Head head = Objects.requireNonNullElse(rows.head(vat, topic), new Head(1, 1, log.end()));
+        var id = new CallId(protocol.callIds.randomBits(), store.fresh(Names.Kind.OBJECT));
+        long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
+        rows.put(vat, topic, new TopicEntry("", head.next(), id, timeMillis, actor.requester(), item));
+        rows.put(vat, topic, new Head(head.first(), head.next() + 1, head.since()));
+        append(topic, log, new Pointer(log.end(), 1, vat, head.next(), timeMillis));
+    }
+
+    /** Offers all that a vat has brought. Some subscribers may have had it, but none has had a later entry without it. */
+    public void arrive(long vat) {
+        rows.heads(vat).forEach((topic, head) -> {
+            TopicLog log = log(topic);
+            rows.put(vat, topic, new Head(head.first(), head.next(), log.end()));
+            if (!head.isEmpty()) {
+                long timeMillis = rows.entry(vat, "", topic, head.first()).timeMillis();
+                append(topic, log, new Pointer(log.end(), head.next() - head.first(), vat, head.first(), timeMillis));
+            }
+        });
+    }
+
+    /** Deletes an ending vat's heads, and returns true. If it still has entries, it is woken once a topic's last has gone. */
+    public boolean release(long vat) {
+        Map<String, Head> heads = rows.heads(vat);
+        boolean isDrained = heads.values().stream().allMatch(Head::isEmpty);
+        if (isDrained) {
+            heads.keySet().forEach(topic -> rows.removeHead(vat, topic));
+        }
+        return isDrained;
+    }
+
+    @Override
+    public TopicLog log(String topic) {
+        return Objects.requireNonNullElse(rows.log(topic), TopicLog.NEW);
+    }
+
+    @Override
+    public Page read(String topic, long from) {
+        List<TopicEntry> entries = new ArrayList<>();
+        long next = from;
+        long bytes = 0;
+        for (Pointer pointer : rows.pointers(topic, from, STEP_ENTRIES)) {
+            if (validHead(topic, pointer) == null) {
+                next = pointer.end();
+            }
+            for (; next < pointer.end(); next++) {
+                if (entries.size() == STEP_ENTRIES || bytes >= STEP_BYTES) {
+                    return new Page(entries, next);
+                }
+                TopicEntry entry = rows.entry(pointer.vat(), vats.nameOf(pointer.vat()), topic, pointer.numberAt(next));
+                entries.add(entry);
+                bytes += entry.item().length
+                        + entry.vat().length()
+                        + (entry.requester() == null ? 0 : entry.requester().length());
+            }
+        }
+        return new Page(entries, next);
+    }
+
+    /** Saves the subscribers' positions, and deletes some of what they have all passed. If more is left, the host is told again. */
+    public void pass(Act.PassEntries act) {
+        TopicLog log = log(act.topic());
+        long least = act.positions().values().stream()
+                .mapToLong(ReadPosition::next)
+                .min()
+                .orElse(log.start());
+        if (least < log.start() || least > log.end()) {
+            throw new IllegalStateException("a subscriber's position " + least + " is outside " + log);
+        }
+        long start = least == log.start() ? least : trim(act.topic(), log.start(), least);
+        rows.put(act.topic(), new TopicLog(start, log.end(), act.positions(), act.wakesHost()));
+        if (start < least) {
+            tellHost(act.topic());
+        }
+    }
+
+    /** Of each subscriber of each topic that this kernel has had. */
+    public List<Lag> lags() {
+        List<Lag> lags = new ArrayList<>();
+        rows.logs(2 * MOST_IN_A_KERNEL).forEach((topic, log) -> {
+            for (String subscriber :
+                    log.positions().isEmpty() ? Set.of("") : log.positions().keySet()) {
+                ReadPosition at = log.positionOf(subscriber);
+                long ageMillis = at.next() == log.end()
+                        ? 0
+                        : store.timeMillis()
+                                - rows.pointers(topic, at.next(), 1).getFirst().timeMillis();
+                lags.add(new Lag(topic, subscriber, log.end() - at.next(), Math.max(0, ageMillis), at.trouble()));
+            }
+        });
+        return lags;
+    }
+
+    /** Returns how far it got. */
+    private long trim(String topic, long from, long to) {
+        long limit = Math.min(to, from + STEP_ENTRIES);
+        long next = from;
+        for (Pointer pointer : rows.pointers(topic, from, (int) (limit - from))) {
+            if (next >= limit) {
+                break;
+            }
+            Head head = validHead(topic, pointer);
+            long end = Math.min(head == null ? to : limit, pointer.end());
+            if (head != null) {
+                removeEntries(topic, pointer.vat(), head, pointer.numberAt(next), pointer.numberAt(end));
+            }
+            if (end == pointer.end()) {
+                rows.remove(topic, pointer);
+            }
+            next = end;
+        }
+        return next;
+    }
+
+    private void removeEntries(String topic, long vat, Head head, long from, long to) {
+        if (from != head.first()) {
+            throw new IllegalStateException("entry " + from + " of " + topic + " is not the oldest in " + head);
+        }
+        for (long number = from; number < to; number++) {
+            rows.removeEntry(vat, topic, number);
+        }
+        rows.put(vat, topic, new Head(to, head.next(), head.since()));
+        if (to == head.next() && !vats.isOpen(vat)) {
+            vats.wake(vat);
+        }
+    }
+
+    /** Null if the pointer's vat has left since. The rows of a vat that is not here are only a copy. */
+    private @Nullable Head validHead(String topic, Pointer pointer) {
+        Head head = vats.has(pointer.vat()) ? rows.head(pointer.vat(), topic) : null;
+        return head != null && head.since() <= pointer.position() ? head : null;
+    }
+
+    private void append(String topic, TopicLog log, Pointer pointer) {
+        rows.put(topic, pointer);
+        rows.put(topic, new TopicLog(log.start(), pointer.end(), log.positions(), false));
+        if (log.wakesHost()) {
+            tellHost(topic);
+        }
+    }
+
+    private void tellHost(String topic) {
+        Value request = surroundings.requestToOffer(topic);
+        if (request != null) {
+            vats.tellHost(request);
+        }
+    }
+}

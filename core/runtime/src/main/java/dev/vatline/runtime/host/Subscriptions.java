@@ -1,0 +1,78 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Table;
+import dev.vatline.values.directory.FrontDesk.Subscription;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The subscribers of the topics whose names hash to one host. A kernel deletes no entry until it has had a topic's list, and gets every
+ * later change. So none deletes an entry that a subscriber lacks, once that subscription has been answered.
+ */
+record Subscriptions(Table<String, Listing> topics, Hosts hosts)
+        implements Calls.OfSubscriptions, Steps.OfSubscriptions {
+    /** Who reads a topic, and the kernels that have had entries of it. */
+    record Listing(Set<String> subscribers, Set<Integer> kernels) {}
+
+    /** One turn may read a batch for each. */
+    private static final int MOST_SUBSCRIBERS = 32;
+
+    private static final int MOST_LISTED = 10_000;
+
+    @Override
+    public Promise<Void> setSubscription(String topic, String subscriber, boolean isWanted) {
+        if (hosts.topology().isRepairing()) {
+            throw new Refusal("subscribers cannot change until `vatline abandon` has finished");
+        }
+        Listing listing = listing(topic);
+        if (!isWanted && !listing.subscribers.remove(subscriber)) {
+            throw new Refusal(subscriber + " is no subscriber of " + topic);
+        } else if (isWanted && listing.subscribers.add(subscriber) && listing.subscribers.size() > MOST_SUBSCRIBERS) {
+            throw new Refusal("a topic can have " + MOST_SUBSCRIBERS + " subscribers");
+        }
+        return publish(topic, listing);
+    }
+
+    @Override
+    public Promise<Void> followTopic(String topic, int kernel) {
+        Listing listing = listing(topic);
+        listing.kernels.add(kernel);
+        topics.put(topic, listing);
+        // Until the last repair, an heir may have only some of its lost shard's list.
+        return hosts.topology().isRepairing()
+                ? hosts.after(Relisting.REPAIR_POLL).followTopic(topic, kernel)
+                : hosts.at(kernel).setSubscribers(topic, listing.subscribers);
+    }
+
+    @Override
+    public Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel) {
+        Listing listing = listing(topic);
+        listing.subscribers.addAll(subscribers);
+        topics.put(topic, listing);
+        var _ = followTopic(topic, kernel);
+        return Promise.of(List.of());
+    }
+
+    @Override
+    public Promise<List<Subscription>> listSubscriptionsOfShard() {
+        return Promise.of(topics.read(topics.all(), MOST_LISTED).rows().stream()
+                .flatMap(row -> row.value().subscribers.stream().map(name -> new Subscription(row.key(), name)))
+                .toList());
+    }
+
+    private Promise<Void> publish(String topic, Listing listing) {
+        listing.kernels.removeIf(hosts.topology()::isAbandoned);
+        topics.put(topic, listing);
+        List<Promise<Void>> parts = listing.kernels.stream()
+                .map(kernel -> hosts.at(kernel).setSubscribers(topic, listing.subscribers))
+                .toList();
+        return hosts.after(parts).allKept(parts);
+    }
+
+    private Listing listing(String topic) {
+        return topics.getOrDefault(topic, new Listing(new TreeSet<>(), new TreeSet<>()));
+    }
+}

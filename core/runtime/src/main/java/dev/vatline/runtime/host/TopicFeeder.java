@@ -1,0 +1,133 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Table;
+import dev.vatline.kernel.topic.TopicLog;
+import dev.vatline.kernel.topic.TopicReader;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Packed;
+import dev.vatline.values.Values;
+import dev.vatline.values.topic.Batch;
+import dev.vatline.values.topic.Subscriber;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.ReadPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Gives one kernel's entries to each subscriber's service, one batch at a time. A position moves only when its batch has been answered,
+ * so a subscriber never gets an entry before all earlier ones.
+ */
+record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
+    /** For each of a topic's subscribers, the id of its batch that is under way, or {@link #IDLE}. */
+    record Readers(Map<String, Long> batches) {}
+
+    /** A batch that is under way, and the position after it. */
+    record Sent(String topic, String subscriber, long id, long next) {}
+
+    private static final long IDLE = 0;
+    private static final Duration REST = Duration.ofSeconds(5);
+    private static final int TROUBLE_CHARS = 200;
+    private static final int MOST_TOPICS = 10_000;
+
+    @Override
+    public void offerEntries(String topic) {
+        Readers readers = topics.get(topic);
+        if (readers == null) {
+            readers = new Readers(new TreeMap<>());
+            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel());
+        }
+        offer(topic, readers, Map.of());
+    }
+
+    @Override
+    public Promise<Void> setSubscribers(String topic, Set<String> subscribers) {
+        Readers readers = topics.getOrDefault(topic, new Readers(new TreeMap<>()));
+        readers.batches.keySet().retainAll(subscribers);
+        subscribers.forEach(subscriber -> readers.batches.putIfAbsent(subscriber, IDLE));
+        offer(topic, readers, Map.of());
+        return Promise.done();
+    }
+
+    @Override
+    public void batchAnswered(Sent sent, Promise<?> answer) {
+        if (answer.succeeded()) {
+            goOn(sent, IDLE, new ReadPosition(sent.next, ""));
+        } else {
+            var failure = answer.failure().orElseThrow();
+            String trouble = Outcomes.shorten(failure.type() + ": " + failure.message(), TROUBLE_CHARS);
+            goOn(sent, sent.id, new ReadPosition(positionOf(sent).next(), trouble));
+            hosts.after(REST).batchRested(sent);
+        }
+    }
+
+    @Override
+    public void batchRested(Sent sent) {
+        goOn(sent, IDLE, positionOf(sent));
+    }
+
+    /** Tells the heirs of lost shards who reads their topics. */
+    List<Promise<List<String>>> relist(List<Integer> heirs) {
+        List<Promise<List<String>>> parts = new ArrayList<>();
+        for (Table.Row<String, Readers> topic :
+                topics.read(topics.all(), MOST_TOPICS).rows()) {
+            int heir = heirs.get(hosts.shardNumber(topic.key()));
+            if (heir >= 0) {
+                parts.add(hosts.at(heir)
+                        .inheritTopic(
+                                topic.key(), Set.copyOf(topic.value().batches.keySet()), hosts.ownKernel()));
+            }
+        }
+        return parts;
+    }
+
+    /** It does nothing for a subscriber that has gone since it was sent the batch, even if it is back. */
+    private void goOn(Sent sent, long batch, ReadPosition position) {
+        Readers readers = topics.get(sent.topic);
+        if (readers != null && readers.batches.replace(sent.subscriber, sent.id, batch)) {
+            offer(sent.topic, readers, Map.of(sent.subscriber, position));
+        }
+    }
+
+    private void offer(String topic, Readers readers, Map<String, ReadPosition> moved) {
+        TopicLog log = kernel().log(topic);
+        Map<String, ReadPosition> positions = new TreeMap<>();
+        readers.batches.replaceAll((subscriber, batch) -> {
+            ReadPosition position = moved.getOrDefault(subscriber, log.positionOf(subscriber));
+            positions.put(subscriber, position);
+            return batch == IDLE && position.next() < log.end() ? send(topic, subscriber, position.next()) : batch;
+        });
+        topics.put(topic, readers);
+        hosts.scope().add(new Act.PassEntries(topic, positions, readers.batches.containsValue(IDLE)), 0);
+    }
+
+    /** Returns the batch's id. */
+    private long send(String topic, String subscriber, long from) {
+        TopicReader.Page page = kernel().read(topic, from);
+        Promise<?> answer = page.entries().isEmpty() || subscriber.equals(Subscriber.DISCARD)
+                ? Promise.done()
+                : deliver(subscriber, Batch.of(topic, page.entries()));
+        Sent sent = new Sent(topic, subscriber, hosts.uniqueId(), page.next());
+        hosts.after(answer).batchAnswered(sent, answer);
+        return sent.id;
+    }
+
+    private Promise<?> deliver(String subscriber, Batch batch) {
+        Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());
+        return hosts.shardOf(subscriber)
+                .findService(subscriber)
+                .offer(batch.topic() + " in kernel " + hosts.ownKernel(), message);
+    }
+
+    private ReadPosition positionOf(Sent sent) {
+        return kernel().log(sent.topic).positionOf(sent.subscriber);
+    }
+
+    private TopicReader kernel() {
+        return hosts.scope().delivery().topics();
+    }
+}

@@ -1,0 +1,86 @@
+package dev.vatline.values.topic;
+
+import dev.vatline.api.Caller;
+import dev.vatline.api.Event;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.values.NamesOnly;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Uuids;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Requester;
+import dev.vatline.wire.TopicEntry;
+import dev.vatline.wire.Value;
+import java.lang.reflect.Type;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Entries of one topic from one kernel. Their items stay as they were written, for whoever has their classes. */
+public record Batch(String topic, byte[] entries) {
+    public static Batch of(String topic, List<TopicEntry> entries) {
+        return new Batch(topic, new Encoder().list(entries, TopicEntry::write).finish());
+    }
+
+    /** The one in a message to a service, if that is what the message has. */
+    public static Optional<Batch> in(Value message) {
+        return Values.methodOf(message).equals(Subscriber.RECEIVE)
+                ? Optional.ofNullable((Batch) RemoteType.of(Subscriber.class)
+                        .read(message, NamesOnly.SCOPE)
+                        .arguments()[0])
+                : Optional.empty();
+    }
+
+    public List<TopicEntry> list() {
+        return Decoder.whole(entries, in -> in.list(TopicEntry::read));
+    }
+
+    /** Throws if an item does not have this type. */
+    @SuppressWarnings({"unchecked", "NullAway"}) // No item is null.
+    public <T> List<Event<T>> events(Type type, Scope scope) {
+        return list().stream()
+                .map(entry -> new Event<>(
+                        Uuids.keyOf(entry.id()),
+                        topic,
+                        entry.vat(),
+                        entry.number(),
+                        Instant.ofEpochMilli(entry.timeMillis()),
+                        callerOf(entry.requester()),
+                        (T) Values.decode(new Value(entry.item(), Value.EMPTY.references()), type, scope)))
+                .toList();
+    }
+
+    /** Its events as JSON has them. */
+    public List<Map<String, @Nullable Object>> plain() {
+        return events(Object.class, NamesOnly.SCOPE).stream().map(Batch::plain).toList();
+    }
+
+    public static Optional<Caller> callerOf(@Nullable Requester requester) {
+        return Optional.ofNullable(requester)
+                .map(known -> new Caller(known.holder(), Optional.ofNullable(known.key()), known.isDirect()));
+    }
+
+    private static Map<String, @Nullable Object> plain(Event<Object> event) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("id", event.id().toString());
+        fields.put("topic", event.topic());
+        fields.put("vat", event.vat());
+        fields.put("number", event.number());
+        fields.put("time", event.time().toString());
+        fields.put("caller", event.caller().map(Batch::plain).orElse(null));
+        fields.put("item", event.item());
+        return fields;
+    }
+
+    private static Map<String, @Nullable Object> plain(Caller caller) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("holder", caller.holder());
+        fields.put("key", caller.key().orElse(null));
+        fields.put("isDirect", caller.isDirect());
+        return fields;
+    }
+}

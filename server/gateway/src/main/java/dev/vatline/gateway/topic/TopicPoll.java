@@ -1,0 +1,142 @@
+package dev.vatline.gateway.topic;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.gateway.call.CallAnswer;
+import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.gateway.session.SharedCall;
+import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.web.Access;
+import dev.vatline.gateway.web.HttpReply;
+import dev.vatline.gateway.web.Rejection;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.gateway.web.WebRoutes;
+import dev.vatline.platform.Loop;
+import dev.vatline.values.Packed;
+import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.service.WorkerDesk.Report;
+import dev.vatline.values.topic.Batch;
+import dev.vatline.wire.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+
+/** One {@code POST /subscribers/NAME}. It acknowledges a reader's last batches and takes the next, as a worker of that service would. */
+public final class TopicPoll {
+    private static final String PATH = "/subscribers/";
+    private static final int BODY_BYTES = 64 << 10;
+    private static final int MOST_BATCHES = 64;
+    private static final long LONGEST_WAIT_SECONDS = 20;
+    private static final Failure ONLY_TOPICS =
+            new Failure(Failure.Certainty.NOT_RUN, "UnknownMethod", "this service only reads topics", "gateway");
+
+    private final SharedCall call;
+    private final String subscriber;
+    private boolean isAwaitingWork;
+    private boolean isTimeUp;
+
+    private TopicPoll(SharedCall call, String subscriber) {
+        this.call = call;
+        this.subscriber = subscriber;
+    }
+
+    public static void addRoutes(WebRoutes routes, WebSessions sessions) {
+        routes.post(PATH + "*", Access.ANY_TOKEN, BODY_BYTES, request -> start(request, sessions));
+    }
+
+    private static CompletionStage<HttpReply> start(Request request, WebSessions sessions) {
+        Map<?, ?> body = read(request.body().bytes());
+        if (!(Objects.requireNonNullElse(body.get("acknowledge"), List.of()) instanceof List<?> numbers
+                && numbers.stream().allMatch(number -> number instanceof Long whole && whole > 0)
+                && Objects.requireNonNullElse(body.get("wait"), LONGEST_WAIT_SECONDS) instanceof Long seconds
+                && seconds >= 0
+                && seconds <= LONGEST_WAIT_SECONDS)) {
+            throw malformed();
+        }
+        var poll =
+                new TopicPoll(new SharedCall(request, sessions), request.path().substring(PATH.length()));
+        Packed nothing = new Packed(Value.EMPTY.bytes(), List.of());
+        poll.exchange(numbers.stream()
+                .map(number -> new Report((Long) number, nothing, null, null, true))
+                .toList());
+        Loop.Timer timer = request.loop().schedule(TimeUnit.SECONDS.toNanos(seconds), poll::endWait);
+        return poll.call.reply().whenComplete((_, _) -> timer.cancel());
+    }
+
+    private void exchange(List<Report> reports) {
+        isAwaitingWork = false;
+        call.whenThereIsRoom(() -> {
+            Promise<WorkerDesk.Batch> taken = call.hold(call.relay()
+                    .together(() ->
+                            call.relay().frontDesk().joinService(subscriber).exchange(reports, MOST_BATCHES, false)));
+            call.whenSettled(
+                    taken,
+                    () -> taken.failure()
+                            .ifPresentOrElse(
+                                    failure -> call.reply().complete(CallAnswer.show(failure)),
+                                    () -> take(taken.get())));
+        });
+    }
+
+    private void take(WorkerDesk.Batch taken) {
+        List<Long> numbers = new ArrayList<>();
+        List<Object> events = new ArrayList<>();
+        List<Report> refusals = new ArrayList<>();
+        for (WorkerDesk.Job job : taken.jobs()) {
+            Optional<Batch> batch = Batch.in(new Value(job.message().bytes(), Value.EMPTY.references()));
+            if (batch.isPresent()) {
+                numbers.add(job.number());
+                events.addAll(batch.get().plain());
+            } else {
+                refusals.add(new Report(job.number(), null, null, ONLY_TOPICS, true));
+            }
+        }
+        if (!numbers.isEmpty() || (isTimeUp && refusals.isEmpty())) {
+            reply(numbers, events);
+        } else if (!refusals.isEmpty() || taken.work().isEmpty()) {
+            exchange(refusals);
+        } else {
+            isAwaitingWork = true;
+            call.whenSettled(taken.work().get(), () -> exchange(List.of()));
+        }
+    }
+
+    /** An exchange that is under way is awaited, since a reply says that the acknowledgements are saved. */
+    private void endWait() {
+        isTimeUp = true;
+        if (isAwaitingWork) {
+            reply(List.of(), List.of());
+        }
+    }
+
+    private void reply(List<Long> numbers, List<Object> events) {
+        String json = JsonValues.write(new TreeMap<>(Map.of("acknowledge", numbers, "events", events))) + "\n";
+        call.reply().complete(HttpReply.of(200, HttpReply.JSON, json.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static Map<?, ?> read(byte[] body) {
+        try {
+            if ((body.length == 0 ? Map.of() : JsonValues.read(body)) instanceof Map<?, ?> fields
+                    && List.of("acknowledge", "wait").containsAll(fields.keySet())) {
+                return fields;
+            }
+        } catch (IllegalArgumentException _) {
+            // The answer says what is wanted.
+        }
+        throw malformed();
+    }
+
+    private static Rejection malformed() {
+        return new Rejection(
+                400,
+                "BadRequest",
+                "send {\"acknowledge\": [NUMBERS], \"wait\": SECONDS}, with the last answer's numbers and at most %d seconds"
+                        .formatted(LONGEST_WAIT_SECONDS));
+    }
+}

@@ -1,0 +1,113 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Caller;
+import dev.vatline.api.Event;
+import dev.vatline.simulator.random.EventTraffic.Line;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** Checks what subscribers get: no entry is lost, invented or out of order, each repeat is the same, and each has its true caller. */
+final class EventLedger {
+    private record Place(String vat, long number) {}
+
+    private final Set<String> subscribers = new TreeSet<>();
+
+    /** For each request that may emit, the subscribers that must get its entries. */
+    private final Map<String, Set<String>> owed = new HashMap<>();
+
+    private final List<Line> confirmed = new ArrayList<>();
+    private final Map<Place, Event<Line>> firsts = new HashMap<>();
+    private final Map<UUID, Place> places = new HashMap<>();
+
+    /** By subscriber, in the order in which they first came. */
+    private final Map<String, Map<Place, Line>> received = new TreeMap<>();
+
+    private final List<String> violations = new ArrayList<>();
+
+    void subscribed(String subscriber) {
+        subscribers.add(subscriber);
+    }
+
+    void unsubscribed(String subscriber) {
+        subscribers.remove(subscriber);
+    }
+
+    void asked(String key, boolean isUndone) {
+        if (!isUndone) {
+            owed.put(key, Set.copyOf(subscribers));
+        }
+    }
+
+    void confirmed(Line line) {
+        confirmed.add(line);
+    }
+
+    void received(String subscriber, Event<Line> event) {
+        Line line = event.item();
+        Place place = new Place(event.vat(), event.number());
+        require(owed.containsKey(line.key()) && place.equals(placeOf(line)), "was invented", event);
+        require(firsts.computeIfAbsent(place, _ -> event).equals(event), "differs from its first", event);
+        require(places.computeIfAbsent(event.id(), _ -> place).equals(place), "has another's id", event);
+        require(
+                event.caller().equals(Optional.of(new Caller("admin", Optional.of(line.key()), line.isDirect()))),
+                "has the wrong caller",
+                event);
+        received.computeIfAbsent(subscriber, _ -> new LinkedHashMap<>()).putIfAbsent(place, line);
+    }
+
+    /** Comes once nothing is under way. */
+    List<String> violations() {
+        for (String subscriber : subscribers) {
+            Map<Place, Line> got = received.getOrDefault(subscriber, Map.of());
+            List<Line> all = new ArrayList<>(confirmed);
+            received.values().forEach(others -> all.addAll(others.values()));
+            for (Line line : all) {
+                require(
+                        !isOwed(subscriber, line) || line.equals(got.get(placeOf(line))),
+                        "never reached " + subscriber,
+                        line);
+            }
+        }
+        received.forEach(this::checkOrder);
+        return violations;
+    }
+
+    /** From the first entry that a subscriber is owed of a vat, it gets every one, in order. */
+    private void checkOrder(String subscriber, Map<Place, Line> got) {
+        Map<String, Long> next = new HashMap<>();
+        got.values().stream()
+                .filter(line -> isOwed(subscriber, line))
+                .forEach(line -> next.merge(line.vat(), line.number(), Math::min));
+        Map<String, Long> first = Map.copyOf(next);
+        for (Line line : got.values()) {
+            if (line.number() >= first.getOrDefault(line.vat(), Long.MAX_VALUE)) {
+                require(
+                        next.merge(line.vat(), 1L, Long::sum) == line.number() + 1,
+                        "came out of order to " + subscriber,
+                        line);
+            }
+        }
+    }
+
+    private boolean isOwed(String subscriber, Line line) {
+        return owed.getOrDefault(line.key(), Set.of()).contains(subscriber);
+    }
+
+    private static Place placeOf(Line line) {
+        return new Place(line.vat(), line.number());
+    }
+
+    private void require(boolean holds, String otherwise, Object entry) {
+        if (!holds) {
+            violations.add(entry + " " + otherwise);
+        }
+    }
+}
