@@ -92,6 +92,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Ticks](ticks.md) | Who a batch waits for, and a loop that dozes between commits |
 | [Compressed logs](compressed-logs.md) | LZ4 between regions, and what the other codecs would save |
+| [Sharing syncs](sharing-syncs.md) | What a commit costs under `spread`, batches that share a sync, and why ticks and io_uring were not taken |
 | [Stretched batches](stretched-batches.md) | Fewer commits while a loop has no slack, and what a commit still costs |
 | [Relieving the loop](relieving-the-loop.md) | Followers on another thread, gaps between packets, and why a thread for sockets failed |
 | [Cheaper replicas](cheaper-replicas.md) | Followers' applying, and rarer checkpoints |

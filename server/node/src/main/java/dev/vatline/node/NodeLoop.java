@@ -139,6 +139,7 @@ final class NodeLoop implements PeerRouter.Listener {
                                 Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning());
                         // Replacing a dead keeper takes a commit of the map.
                         replica.wishes().setMayCommitInOneRegion(group == ClusterMetadata.KEEPERS);
+                        replica.wishes().setSyncGapNanos(options.syncGapMillis() * 1_000_000);
                         return replica;
                     },
                     transport,

@@ -94,6 +94,10 @@ public record Tuning(
         return with(peers.withRunningAhead(isOn));
     }
 
+    public Tuning withSyncGapMillis(long millis) {
+        return with(peers.withSyncGapMillis(millis));
+    }
+
     public Tuning withoutDiversions() {
         return with(peers.withoutDiversions());
     }

@@ -18,6 +18,7 @@ public final class DesiredMembers {
     private BooleanSupplier mayServe = () -> true;
     private Supplier<Fitness> fitness = () -> Fitness.USUAL;
     private long mapVersion;
+    private long syncGapNanos;
     private boolean mayFound = true;
     private boolean hasBegun;
     private boolean majorityMayFound;
@@ -45,6 +46,15 @@ public final class DesiredMembers {
     /** States which version of the cluster's map the members come from. A leader that is behind changes no member. */
     public void setMapVersion(long version) {
         mapVersion = version;
+    }
+
+    public long syncGapNanos() {
+        return syncGapNanos;
+    }
+
+    /** States how far apart a busy leader's syncs should at least be, while its voters are in several regions. */
+    public void setSyncGapNanos(long nanos) {
+        syncGapNanos = nanos;
     }
 
     List<Integer> leaving() {

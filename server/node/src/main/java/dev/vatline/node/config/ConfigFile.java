@@ -38,6 +38,9 @@ import org.tomlj.TomlParseResult;
 
 /** Reads a node's TOML file. */
 public final class ConfigFile {
+    /** A batch that waits much longer would count as late. */
+    private static final long LONGEST_SYNC_GAP_MILLIS = 20;
+
     private static final int MAX_BYTES = 4 << 20;
     private static final int MAX_THREADS = 256;
 
@@ -356,6 +359,7 @@ public final class ConfigFile {
                 "warm_nodes",
                 "second_copies",
                 "run_ahead",
+                "sync_gap",
                 "other_regions_confirm_time",
                 "max_clients",
                 "cached_rows",
@@ -391,6 +395,8 @@ public final class ConfigFile {
                 // Turn it on if a region's machines can be suspended together. See journal/clocks-of-a-region.md.
                 .withOtherRegionsConfirmingTime(
                         section.flag("other_regions_confirm_time", usual.otherRegionsConfirmTime()))
+                .withSyncGapMillis(
+                        section.millis("sync_gap", usual.peers().syncGapMillis(), 0, LONGEST_SYNC_GAP_MILLIS))
                 .withRunningAhead(section.flag("run_ahead", usual.peers().runsAhead()));
     }
 }

@@ -127,6 +127,14 @@ final class Section {
         return (int) number;
     }
 
+    long millis(String key, long absent, long lowest, long highest) {
+        long millis = millis(key, absent, lowest);
+        if (millis > highest) {
+            throw mistake(key, "must be from " + lowest + "ms to " + highest + "ms");
+        }
+        return millis;
+    }
+
     long millis(String key, long absent, long lowest) {
         if (!has(key)) {
             return absent;

@@ -62,6 +62,16 @@ class ConfigFileTest {
     }
 
     @Test
+    void theSyncGapIsZeroUnlessItIsSet() throws IOException {
+        assertThat(read(SAMPLE).tuning().peers().syncGapMillis()).isZero();
+        assertThat(read(SAMPLE.replace("dead_after = \"5m\"", "sync_gap = '16ms'"))
+                        .tuning()
+                        .peers()
+                        .syncGapMillis())
+                .isEqualTo(16);
+    }
+
+    @Test
     void fillsInDefaultsAndResolvesPathsBesideTheFile() throws IOException {
         NodeConfig config = read(SAMPLE);
 
@@ -233,6 +243,7 @@ class ConfigFileTest {
             { name = "eu-3"    | #                       | 3 replicas need 3 nodes in each region
             replicas = 3       | placement = "spreading" | :11: cluster.placement must be "region" or "spread"
             "5m"               | 300                     | :20: tuning.dead_after must be a time in quotes
+            dead_after         | sync_gap                | :20: tuning.sync_gap must be from 0ms to 20ms
             key = "some.pem"   | key = "other.pem"       | :7: tls.key names
             key = "some.pem"   | ~~                      | :4: tls.key is missing
             data = "data"      | ~~                      | data is missing

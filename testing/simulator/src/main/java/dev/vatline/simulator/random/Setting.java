@@ -413,6 +413,7 @@ public record Setting(
         }
         tuning =
                 tuning.withRunningAhead(chores.contains(Chore.GATHER) || new SplittableRandom(seed * 73).nextBoolean());
+        tuning = tuning.withSyncGapMillis(isTimed ? 0 : 10 * new SplittableRandom(seed * 89).nextInt(3));
         tuning = tuning.withOtherRegionsConfirmingTime(otherRegionsConfirmTime());
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;

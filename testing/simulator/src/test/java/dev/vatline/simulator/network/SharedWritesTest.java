@@ -1,6 +1,7 @@
 package dev.vatline.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
@@ -9,8 +10,11 @@ import dev.vatline.client.Client;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Operator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,10 +26,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Nine spread kernels run ahead under a load of chains, and share writes. Kernels 0 to 2 are in the east, and 3 to 5 in the west. */
+/** Nine spread kernels run ahead under a load of chains, and share writes and syncs. Kernels 0 to 2 are in the east, and 3 to 5 in the west. */
 class SharedWritesTest {
     private static final int KERNELS = 9;
     private static final int HOPS = 10;
+    private static final Duration QUICK_SYNC = Duration.ofNanos(400_000);
 
     interface Hop extends Remote {
         Hop to(Hop next);
@@ -47,14 +52,18 @@ class SharedWritesTest {
         final Map<Write, List<PeerMessage>> writes = new HashMap<>();
         final List<CompletableFuture<Long>> nearNanos = new ArrayList<>();
         final List<CompletableFuture<Long>> farNanos = new ArrayList<>();
+        final long syncs;
         private final Client client;
         private final List<Hop> hops;
         private boolean isCounting;
 
-        Loaded(Tuning tuning, int chainsPerSecond) {
-            world = World.plan()
-                    .spreadReplicas()
-                    .tuning(tuning.withRunningAhead(true))
+        Loaded(long gapMillis, int chainsPerSecond) {
+            this(World.plan().syncTimes(QUICK_SYNC.dividedBy(2), QUICK_SYNC), gapMillis, chainsPerSecond);
+        }
+
+        Loaded(Plan plan, long gapMillis, int chainsPerSecond) {
+            world = plan.spreadReplicas()
+                    .tuning(Tuning.DEFAULT.withRunningAhead(true).withSyncGapMillis(gapMillis))
                     .start();
             client = world.clientProcess("client", "east", options -> options.onKernel(0))
                     .client();
@@ -66,9 +75,11 @@ class SharedWritesTest {
                     .toList();
             world.network().tap(this::count);
             load(chainsPerSecond);
+            long syncsBefore = countSyncs();
             isCounting = true;
             load(chainsPerSecond);
             isCounting = false;
+            syncs = countSyncs() - syncsBefore;
             world.run(Duration.ofSeconds(1));
         }
 
@@ -81,6 +92,14 @@ class SharedWritesTest {
                             .filter(write -> write.stream().allMatch(kind))
                             .count()
                     / (double) carrying.size();
+        }
+
+        private long countSyncs() {
+            return new Operator(world, "east")
+                    .status().nodes().stream()
+                            .flatMap(node -> node.replicas().stream())
+                            .mapToLong(ReplicaReport::syncs)
+                            .sum();
         }
 
         private void load(int chainsPerSecond) {
@@ -125,9 +144,33 @@ class SharedWritesTest {
 
     @Test
     void aBusyFollowersAcknowledgmentsRideOnItsNodesOwnEntries() {
-        Loaded cluster = new Loaded(Tuning.DEFAULT, 200);
+        Loaded cluster = new Loaded(0, 200);
 
         assertThat(cluster.shareAlone(SharedWritesTest::isAcknowledgment)).isLessThan(0.7);
+    }
+
+    @Test
+    void aSyncGapSavesMostSyncsAndDelaysAChainInOneRegionOnlyAtItsEnds() {
+        Loaded eager = new Loaded(0, 200);
+        Loaded sharing = new Loaded(16, 200);
+        assertThat(sharing.syncs).isLessThan(eager.syncs / 2);
+        assertThat(meanMillis(sharing.nearNanos) - meanMillis(eager.nearNanos)).isLessThan(3 * 16);
+        assertThat(meanMillis(sharing.farNanos) - meanMillis(eager.farNanos)).isLessThan(HOPS * 16);
+    }
+
+    @Test
+    void aDiskWhoseSyncsQueueIsSyncedLessOftenAndOneThatIsAlwaysSlowIsNot() {
+        Loaded crowded = new Loaded(World.plan().syncTimes(QUICK_SYNC, Duration.ofMillis(4)), 0, 200);
+        Loaded slow = new Loaded(World.plan().syncTimes(Duration.ofMillis(2), Duration.ofNanos(2_200_000)), 0, 200);
+        assertThat(crowded.syncs).isLessThan(slow.syncs * 3 / 4);
+    }
+
+    @Test
+    void aQuietKernelWaitsForNoGap() {
+        Loaded eager = new Loaded(0, 10);
+        Loaded sharing = new Loaded(16, 10);
+
+        assertThat(meanMillis(sharing.nearNanos)).isCloseTo(meanMillis(eager.nearNanos), within(1.0));
     }
 
     private static boolean isAcknowledgment(PeerMessage message) {
