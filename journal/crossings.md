@@ -43,3 +43,24 @@ A client showed a preview only after all earlier events. A web port's session is
 
 A Java client's preview passes only if all of that client's other unsettled promises are lookups, and it exports nothing. The earlier events can then only be lookups' answers, which come from other kernels and never had an order with the value.
 A busy client therefore still waits. The kernel could name the earlier events' promises, but that needs a new message. What is previewed has not changed, so [references still wait](bugs/a-previewed-reference-broke.md).
+
+## Hints
+
+A host remembers for a minute which kernel has a name's vat, and that vat's first object. It sends a POST's lookup to that kernel's host, which gives the object only if it is there, in a vat of that name that has not begun to end.
+Otherwise it passes the lookup to the name's shard. A name is freed only after its vat has ended, so a stale hint costs time and never reaches the wrong vat. Hints are not saved, so a new leader or a restored cluster has none.
+
+A host learns a hint by a question of its own, at most every 30 s for each name, and only if the shard is in another region. So a name that is used once costs three more turns of hosts, and a cluster of one region pays nothing.
+Each key's host learns by itself, so hints help names that are used often, and help less in a cluster with many shards. For up to a minute after a move, a POST can need the kernel that its vat has left.
+An abandoned shard may have left two vats with one name, so its names get no hints.
+
+| Other option | Why not |
+|---|---|
+| Keep the reference, and have `end` tell every host that has one | An end would wait for every region. Without that wait, a POST would get `VatEnded` where a new vat has the name. |
+| Keep the reference, and send the call again after `VatEnded` | The host would have to save each call's arguments until its outcome. |
+| Read the name from the local follower of its shard | It is stale, so it needs the same check at the vat, and followers serve no reads. |
+
+**A `lookup` from Java or JavaScript takes no hint**, so the target of 95 ms for it is missed when the name's shard is afar. A caller's requests take effect in the order sent, and a change of route would break that: a lookup could pass
+the caller's own `end`, or `lookup(x).b()` could pass `lookup(x).a()`. It would need a saved route for each name at the caller's host, with a flush at each change of route, and `list` would have to wait for those flushes. That was not built.
+A caller that keeps its reference pays for one lookup.
+
+`ReusedName`, in the random runs, gives one name to vat after vat and moves each, while POSTs ask who has it. `ServiceRunsTest` removes the check at the vat's kernel, and the runs notice.

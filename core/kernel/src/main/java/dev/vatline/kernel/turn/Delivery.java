@@ -211,6 +211,11 @@ public interface Delivery {
         record Nameless(long id) implements Resident {}
     }
 
+    /** For a host alone: whether the first object of a vat is in its kernel, and that vat has a name and lives. It may then pass it on. */
+    default boolean takeRoot(String vat, long root) {
+        return false;
+    }
+
     /** For a host alone: up to {@code limit} of its kernel's vats with higher ids, in order. It may pass their roots on. */
     default List<Resident> residents(long afterId, int limit) {
         return List.of();

@@ -72,6 +72,15 @@ interface Calls {
         Promise<List<String>> listServicesOfShard();
     }
 
+    /** They need cluster version 6. */
+    interface OfWhereabouts {
+        /** At the name's shard. It is empty unless a hint would help. */
+        Promise<Optional<Whereabouts.Place>> placeOf(String name);
+
+        /** At the kernel of a hint. If that is stale, the name's shard answers. */
+        Remote findHere(String name, long root);
+    }
+
     interface OfNeighbours {
         /** At the name's shard: whether its vat waits to be built beside {@code origin}'s, directly or through others. */
         Promise<Boolean> leadsTo(String origin, String name, String passed, int hops);

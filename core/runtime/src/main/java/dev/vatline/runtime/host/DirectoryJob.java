@@ -16,6 +16,7 @@ record DirectoryJob(
         Table<String, Boolean> services) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
+            new Parts.Maker<>(Whereabouts.class, DirectoryJob::whereabouts),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
             new Parts.Maker<>(Relocation.class, DirectoryJob::relocation),
@@ -24,6 +25,10 @@ record DirectoryJob(
     static Shard shard(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Shard(job.vats, job.queues, job.moves, job.ends, job.neighbours, parts.hosts);
+    }
+
+    private static Whereabouts whereabouts(Parts parts) {
+        return new Whereabouts(parts.of(DirectoryJob.class).vats, parts.hosts);
     }
 
     private static Neighbours neighbourhood(Parts parts) {

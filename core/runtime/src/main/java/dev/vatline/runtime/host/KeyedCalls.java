@@ -86,10 +86,8 @@ public record KeyedCalls(
     @Override
     public Promise<Keyed> callVatUnlessKnown(Key key, String fingerprint, String vat, List<Packed> messages) {
         return unlessKnown(key, fingerprint, () -> {
-            if (hosts.scope().delivery().requester() != null) {
-                hosts.scope().add(new Act.UseKey(key.key), 0);
-            }
-            return call(key, fingerprint, hosts.shardOf(vat).find(vat, Reach.UNLIMITED), messages);
+            useKey(key);
+            return call(key, fingerprint, Whereabouts.find(vat, hosts), messages);
         });
     }
 
@@ -234,6 +232,13 @@ public record KeyedCalls(
         First first = start(key, fingerprint, target, messages);
         hosts.after(first.result).keyAnswered(key);
         return new Keyed(first.start, first.result, Optional.empty());
+    }
+
+    /** Tells the callees of the turn's later sends the key. It goes before their lookup, so that they travel as one chain. */
+    void useKey(Key key) {
+        if (hosts.scope().delivery().requester() != null) {
+            hosts.scope().add(new Act.UseKey(key.key), 0);
+        }
     }
 
     /** Sends a new key's calls. The caller must save a step that {@linkplain #beginLifetime follows} them. */

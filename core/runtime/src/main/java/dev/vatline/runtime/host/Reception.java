@@ -58,8 +58,8 @@ record Reception(
 
     @Override
     public Remote lookupUnordered(String name) {
-        Host shard = shardToLookUp(name);
-        return (hosts.has(name) ? ownShard : shard).find(name, Reach.UNLIMITED);
+        var _ = shardToLookUp(name);
+        return hosts.has(name) ? ownShard.find(name, Reach.UNLIMITED) : Whereabouts.find(name, hosts);
     }
 
     @Override

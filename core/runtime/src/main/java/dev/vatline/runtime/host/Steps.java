@@ -68,6 +68,10 @@ interface Steps {
         Service findServiceNow(String name);
     }
 
+    interface OfWhereabouts {
+        void notePlace(String name, Promise<Optional<Whereabouts.Place>> answer);
+    }
+
     interface OfNeighbours {
         Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing);
     }

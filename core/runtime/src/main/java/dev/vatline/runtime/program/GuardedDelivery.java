@@ -68,6 +68,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean takeRoot(String vat, long root) {
+        return read(() -> kernel.takeRoot(vat, root));
+    }
+
+    @Override
     public List<Resident> residents(long afterId, int limit) {
         return read(() -> kernel.residents(afterId, limit));
     }

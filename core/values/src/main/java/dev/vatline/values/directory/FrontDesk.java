@@ -67,7 +67,7 @@ public interface FrontDesk extends Remote {
 
     Remote lookup(String name, String caller);
 
-    /** A client's lookup that may overtake its earlier requests. If this host has the name, that saves a turn. */
+    /** A client's lookup that may overtake its earlier requests. That saves a turn if this host has the name, and otherwise often a crossing between regions. */
     Remote lookupUnordered(String name);
 
     Remote create(Order order, boolean mayExist, String caller);

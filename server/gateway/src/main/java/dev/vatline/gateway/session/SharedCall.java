@@ -58,9 +58,10 @@ public final class SharedCall {
         return relay.frontDesk(session.topology().kernelOfShard(shard));
     }
 
-    /** The host to ask for a vat. */
+    /** The name's shard if that is in this node's region, and otherwise the session's own host, which may know a shorter way. */
     public FrontDesk hostToLookUp(String name) {
-        return hostOfShard(session.topology().shardOf(name));
+        int shard = session.topology().kernelOfName(name);
+        return session.isInRegion(shard) ? relay.frontDesk(shard) : relay.frontDesk();
     }
 
     WebSessions.Shared session() {

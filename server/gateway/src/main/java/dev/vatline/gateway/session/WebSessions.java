@@ -56,6 +56,10 @@ public final class WebSessions {
             return relay;
         }
 
+        boolean isInRegion(int kernel) {
+            return topology().regions().get(kernel).equals(site.config().region());
+        }
+
         Topology topology() {
             return site.node().topology();
         }

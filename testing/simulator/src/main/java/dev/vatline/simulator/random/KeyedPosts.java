@@ -69,6 +69,7 @@ final class KeyedPosts {
     private final int shards;
     private final List<SimulatedClient> ports;
     private final List<Answer> answers = new ArrayList<>();
+    private final ReusedName name;
     private boolean isFinishing;
 
     KeyedPosts(World world, Setting setting, UnaryOperator<ClientOptions> options) {
@@ -81,6 +82,10 @@ final class KeyedPosts {
                 world.clientProcess("port-1", setting.regionNames().getLast(), options));
         Client first = ports.getFirst().client();
         first.await(first.create(VAT, Till.class, Blueprint.of(Cashier.class)));
+        name = new ReusedName(
+                world,
+                dice.split(),
+                world.clientProcess("owner", "east", options).client());
     }
 
     void start() {
@@ -109,6 +114,7 @@ final class KeyedPosts {
                 throw world.failure("a keyed POST got " + answer + ", and its key ran as " + runs);
             }
         }
+        name.finish(client);
         client.await(client.end(VAT), PATIENCE);
         ports.forEach(port -> port.client().close());
     }
@@ -138,6 +144,7 @@ final class KeyedPosts {
             }
         }
         var _ = post(new Posts(client, dice.nextBoolean() ? shardOf(key) : kernel), batch);
+        name.act(new Posts(client, kernels.get(dice.nextInt(kernels.size()) / 3 * 3)), isRaised());
     }
 
     /** A port whose node has not heard of the raise asks as release 0.5.0 does. */

@@ -118,6 +118,26 @@ class CrossingsTest {
                 .isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @CsvSource({"EAST, WEST, EAST, 2", "WEST, SOUTH, EAST, 4", "WEST, SOUTH, WEST, 2", "WEST, EAST, SOUTH, 4"})
+    void aKeyedPostLeavesOutTheShardOfANameThatItsHostHasMet(Region ofVat, Region ofName, Region ofKey, int crossings) {
+        String name = nameIn(ofName, "till");
+        create(name, ofVat);
+
+        assertThat(crossingsOf(() -> postWithKey(name, ofKey))).isEqualTo(crossings);
+    }
+
+    /** Taking its ticket comes first, and is one commit. */
+    @ParameterizedTest
+    @CsvSource({"EAST, EAST", "EAST, WEST", "WEST, EAST", "WEST, WEST", "WEST, SOUTH"})
+    void theCallOfAPostWithNoKeyCrossesTwice(Region ofVat, Region ofName) {
+        String name = nameIn(ofName, "till");
+        create(name, ofVat);
+
+        assertThat(crossingsOf(() -> world.await(new Posts(client, 0).sendWithoutKey(name, "pay"))))
+                .isEqualTo(2);
+    }
+
     private Object postWithKey(String vat, Region ofKey) {
         Posts port = new Posts(client, ofKey.kernel);
         return world.await(port.send(port.of(nameIn(ofKey, "key" + payments), vat, "pay")));
@@ -137,10 +157,12 @@ class CrossingsTest {
                 .orElseThrow();
     }
 
-    /** Of the second of two payments, since the first opens connections. */
+    /** Of the third payment, since the first two open the connections of the long way and of the short one. */
     private long crossingsOf(Supplier<Object> pay) {
-        assertThat(pay.get()).isEqualTo(++payments);
-        world.run(Duration.ofSeconds(1));
+        for (int round = 0; round < 2; round++) {
+            assertThat(pay.get()).isEqualTo(++payments);
+            world.run(Duration.ofSeconds(1));
+        }
         Instant start = world.now();
         assertThat(pay.get()).isEqualTo(++payments);
         return Duration.between(start, world.now()).toMillis() / CROSSING_MILLIS;

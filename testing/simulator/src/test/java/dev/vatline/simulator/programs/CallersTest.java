@@ -25,6 +25,8 @@ import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Topology;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.Packed;
@@ -40,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -180,6 +183,24 @@ class CallersTest {
                     ann.await(ann.frontDesk().callOnce(key, "", "a", who)).last();
             assertThat(ann.await(result)).isEqualTo(Map.of("holder", "ann", "key", key, "isDirect", true));
         }
+    }
+
+    @Test
+    void eachPostOfABatchHasItsOwnKey() {
+        ann.await(desk("a", 1, ann));
+        Posts port = new Posts(ann, 0);
+        int shards = world.map().directoryKernels();
+        List<String> keys = IntStream.range(0, 100)
+                .mapToObj(number -> "p" + number)
+                .filter(key -> Topology.hash(key) % shards == 0)
+                .toList();
+
+        assertThat(port.send(keys.stream().map(key -> port.of(key, "a", "who")).toList()))
+                .map(answer -> world.await(answer))
+                .hasSizeGreaterThan(1)
+                .isEqualTo(keys.stream()
+                        .map(key -> Map.of("holder", "ann", "key", key, "isDirect", true))
+                        .toList());
     }
 
     @Test

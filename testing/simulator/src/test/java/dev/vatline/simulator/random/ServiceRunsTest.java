@@ -54,6 +54,12 @@ class ServiceRunsTest {
                 "runtime.host.AnsweredKeys", "find", code -> code.aconst_null().areturn(), "a keyed POST got");
     }
 
+    @Test
+    void theRunsFailIfAKernelTakesAHintToAVatThatHasEnded() throws ReflectiveOperationException {
+        assertCaught(
+                "kernel.vat.Turns$View", "takeRoot", code -> code.iconst_1().ireturn(), "a POST to a reused name");
+    }
+
     private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)
             throws ReflectiveOperationException {
         LongFunction<String> without = new Ablation("dev.vatline." + className, method, body).copyOf(Symptom.class);
