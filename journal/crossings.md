@@ -64,3 +64,13 @@ the caller's own `end`, or `lookup(x).b()` could pass `lookup(x).a()`. It would 
 A caller that keeps its reference pays for one lookup.
 
 `ReusedName`, in the random runs, gives one name to vat after vat and moves each, while POSTs ask who has it. `ServiceRunsTest` removes the check at the vat's kernel, and the runs notice.
+
+## Tickets in stock
+
+A session of the web port orders a book of tickets before it needs them, and gives one out for up to 30 s. The redirect then waits for no commit, unless it is the session's first or the stock has run out.
+Safety is unchanged. A host lists the tickets that are *unused*, so one that has outlived its row, as after a pause or a step of the clock, is refused and never runs twice. A host now keeps a book for at least 90 s, so an address still works for a minute.
+
+| Other option | Why not |
+|---|---|
+| Send the call behind the ticket's use | It saves the same two crossings, but needs version 6, and a turn for each ticket in place of one for a book. |
+| Tickets that are only a time and a random number | A host would have to remember every used one, and a clock that went back would let a copy run. |

@@ -25,7 +25,7 @@ record Tickets(Table<Long, Unused> tickets, Hosts hosts) implements Calls.OfTick
      */
     record Unused(String holder, Timer expiry, Optional<Long> pages) {}
 
-    private static final Duration SHORTEST_LIFETIME = Duration.ofMinutes(1);
+    private static final Duration SHORTEST_LIFETIME = FrontDesk.TICKET_SHELF_LIFE.plusMinutes(1);
     private static final Duration LONGEST_LIFETIME = Duration.ofMinutes(10);
 
     Promise<List<Ticket>> issue(String holder, int count) {

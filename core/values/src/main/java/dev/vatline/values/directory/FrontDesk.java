@@ -8,6 +8,7 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +62,9 @@ public interface FrontDesk extends Remote {
 
     /** The most tickets that are given out together. They share one row and one timer. */
     int BOOK_TICKETS = Long.SIZE;
+
+    /** How long a web port may keep a ticket before it gives that to a caller. */
+    Duration TICKET_SHELF_LIFE = Duration.ofSeconds(30);
 
     /** The most posts that go to a host together. They share its turns. */
     int MOST_POSTS = 64;

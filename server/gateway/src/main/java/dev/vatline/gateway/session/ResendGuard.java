@@ -47,7 +47,7 @@ public record ResendGuard(
         request.body().release();
         var call = new SharedCall(request, sessions);
         call.whenThereIsRoom(() ->
-                call.session().newTickets().ask(call, request, ticket -> answer(call, redirect(request, ticket))));
+                call.session().newTickets().take(call, ticket -> answer(call, redirect(request, ticket))));
         return call.reply();
     }
 

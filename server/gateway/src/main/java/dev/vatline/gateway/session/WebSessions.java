@@ -35,7 +35,7 @@ public final class WebSessions {
         private final CallerMemory.Share share;
         private final UnsentAnswers.Account unsent = answers.new Account();
         private final Map<Integer, TicketQueue<Ticket, Boolean>> usedTickets = new HashMap<>();
-        private final TicketQueue<Request, Ticket> newTickets;
+        private final TicketStock newTickets;
         private boolean holdsBack;
         private int users;
         private Loop.Timer expiry = () -> {};
@@ -45,7 +45,7 @@ public final class WebSessions {
             this.loop = request.loop();
             this.key = key;
             share = memory.share();
-            newTickets = new TicketQueue<>(relay, requests -> relay.frontDesk().newTickets(requests.size()));
+            newTickets = new TicketStock(relay, loop);
             relay.whenEnded(_ -> {
                 shared.remove(key, this);
                 share.close();
@@ -64,7 +64,7 @@ public final class WebSessions {
             return site.node().topology();
         }
 
-        TicketQueue<Request, Ticket> newTickets() {
+        TicketStock newTickets() {
             return newTickets;
         }
 

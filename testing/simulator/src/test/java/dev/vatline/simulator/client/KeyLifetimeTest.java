@@ -113,7 +113,7 @@ class KeyLifetimeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 60", "120, 120", "86400, 600"})
+    @CsvSource({"1, 90", "120, 120", "86400, 600"})
     void anUnusedTicketGoesWithTheKeys(int keySeconds, int ticketSeconds) {
         World brief = World.plan()
                 .regions("east")
