@@ -74,3 +74,16 @@ Safety is unchanged. A host lists the tickets that are *unused*, so one that has
 |---|---|
 | Send the call behind the ticket's use | It saves the same two crossings, but needs version 6, and a turn for each ticket in place of one for a book. |
 | Tickets that are only a time and a random number | A host would have to remember every used one, and a clock that went back would let a copy run. |
+
+## Batches
+
+`POST /calls` sorts its calls by their keys' shards, and sends each shard up to 64 in one request. Those share the host's two turns, and one lookup for each vat. A single POST is a batch of one, so there is one mechanism.
+The step waits for all of its calls, so a slow one delays the start of its neighbours' lifetimes. Their repeats are answered meanwhile. Separate POSTs are not gathered in this way, since one's slow call would delay another's answer.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` | The shortest life of a ticket at its host is 90 s, where it was 60. It still checks both sides of the limit. |
+| `PlainCallTest` | It is now `CallAnswerTest`, after the class that has its methods. |
+| `RandomKeysTest`, and `KeyedPosts` in the random runs | They send most POSTs in the new way, and the rest as 0.5.0 does. Their checks are unchanged. |

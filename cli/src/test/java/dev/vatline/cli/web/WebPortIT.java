@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.bench.web.RpcSocket;
+import dev.vatline.cli.TestPrograms;
 import dev.vatline.cli.cluster.Launcher;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
@@ -39,6 +40,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Plain HTTP calls, and what the web port does with requests that are wrong, large or slow. */
 @Timeout(120)
@@ -401,6 +404,85 @@ class WebPortIT {
         HttpResponse<String> copy = plain.send(request.build(), HttpResponse.BodyHandlers.ofString());
         assertThat(copy.statusCode()).isEqualTo(502);
         assertThat(copy.body()).contains("BadToken", "UNKNOWN");
+    }
+
+    @Test
+    void eachCallOfABatchHasItsOwnKeyAndOutcomeOnAnyNode() {
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            client.await(
+                    client.create("batched", Playground.class, TestPrograms.trusted(client, Player.class, "batched")));
+        }
+        assertThat(post(node(0), "alone", add("batched", 0)).join()).isEqualTo("200 {\"result\":1}");
+        List<String> calls = new ArrayList<>(List.of(
+                keyed("alone", add("batched", 0)),
+                keyed("alone", add("batched", 1)),
+                keyed("lost", add("nobody", 0)),
+                keyed("odd", "{'vat': 'batched', 'method': 'add', 'arguments': [{'$decimal': 1}]}"),
+                keyed("unknown", "{'vat': 'batched', 'method': 'missing'}"),
+                keyed("object", "{'vat': 'play-0', 'method': 'nextOf', 'arguments': [{'$vat': 'play-1'}]}")));
+        IntStream.range(0, 300).forEach(item -> calls.add(keyed("item " + item, add("batched", item))));
+        String body = "{\"calls\": [" + String.join(",", calls) + "]}";
+
+        HttpResponse<String> first =
+                postBatch(node(1), cluster.operatorOptions().token(), body);
+        List<JsonNode> outcomes = JsonMapper.shared()
+                .readTree(first.body())
+                .get("outcomes")
+                .valueStream()
+                .toList();
+
+        assertThat(outcomes.subList(0, 6))
+                .map(it -> it.get("status").asInt())
+                .containsExactly(200, 409, 404, 422, 422, 200);
+        assertThat(outcomes.get(4).at("/error/certainty").asString()).isEqualTo("NOT_RUN");
+        assertThat(outcomes.get(5).get("result").has("$reference")).isTrue();
+        assertThat(outcomes.subList(6, 306))
+                .map(it -> it.get("result").asInt())
+                .containsExactlyInAnyOrderElementsOf(
+                        IntStream.rangeClosed(2, 301).boxed().toList());
+        assertThat(postBatch(node(2), cluster.operatorOptions().token(), body).body())
+                .isEqualTo(first.body());
+        assertThat(post(node(0), "item 7", add("batched", 7)).join())
+                .isEqualTo("200 {\"result\":" + outcomes.get(13).get("result") + "}");
+    }
+
+    @Test
+    void aBatchThatIsMalformedOrTooLargeRunsNothing() {
+        String token = cluster.operatorOptions().token();
+        String sound = keyed("never run", add("play-0", 0));
+        Map<String, Integer> statuses = Map.of(
+                "[" + sound + "," + add("play-0", 0) + "]",
+                400,
+                "[" + sound + "," + keyed("\u00e9", add("play-0", 0)) + "]",
+                400,
+                "[" + sound + "," + keyed("k", "{'vat': 'play-0'}") + "]",
+                400,
+                "[" + (sound + ",").repeat(1000) + sound + "]",
+                413,
+                sound,
+                400,
+                "[]",
+                200);
+
+        statuses.forEach((calls, status) -> assertThat(
+                        postBatch(node(0), token, "{\"calls\": " + calls + "}").statusCode())
+                .isEqualTo(status));
+        assertThat(postBatch(node(0), "vat_revoked", "{\"calls\": []}").body()).contains("BadToken", "UNKNOWN");
+        assertThat(post(node(0), "never run", "{\"vat\": \"play-0\", \"method\": \"name\"}")
+                        .join())
+                .startsWith("200 ");
+    }
+
+    private static String keyed(String key, String call) {
+        return "{\"key\": \"" + key + "\", " + call.replace('\'', '"').substring(1);
+    }
+
+    private static HttpResponse<String> postBatch(LocalNode node, String token, String body) {
+        HttpRequest request = HttpRequest.newBuilder(node.web().resolve("/calls"))
+                .header("Authorization", "Bearer " + token)
+                .POST(ofString(body))
+                .build();
+        return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
     }
 
     @Test

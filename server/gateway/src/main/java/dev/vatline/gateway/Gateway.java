@@ -1,5 +1,6 @@
 package dev.vatline.gateway;
 
+import dev.vatline.gateway.call.CallBatch;
 import dev.vatline.gateway.call.PlainCall;
 import dev.vatline.gateway.capnweb.CapnWeb;
 import dev.vatline.gateway.console.Console;
@@ -22,6 +23,7 @@ public final class Gateway extends WebServer {
         CapnWeb.addRoutes(routes, sessions, memory);
         PlainCall.addRoutes(routes, sessions);
         TopicPoll.addRoutes(routes, sessions);
+        CallBatch.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);
         Console.addRoutes(routes, site.node());
     }

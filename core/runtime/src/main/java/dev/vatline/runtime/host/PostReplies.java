@@ -4,7 +4,6 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.host.KeyedCalls.First;
-import dev.vatline.runtime.host.KeyedCalls.Key;
 import dev.vatline.values.directory.FrontDesk.Keyed;
 import dev.vatline.values.directory.FrontDesk.Post;
 import dev.vatline.values.directory.FrontDesk.Reply;
@@ -26,14 +25,14 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
     private static final int RESULT_BYTES = 4 << 10;
 
     /** A post, with what its caller's grant says of it. */
-    record Checked(Key key, Post post, boolean mayReach, Optional<Failure> refusal) {}
+    record Checked(KeyedCalls.Key key, Post post, boolean mayReach, Optional<Failure> refusal) {}
 
     /**
      * What is saved of a post until its reply.
      *
      * @param repeat its fingerprint, if its key was not new
      */
-    record Taken(Key key, Optional<String> repeat, Optional<Failure> refusal) {}
+    record Taken(KeyedCalls.Key key, Optional<String> repeat, Optional<Failure> refusal) {}
 
     @Override
     public Promise<List<Reply>> startPosts(List<Checked> posts) {
@@ -65,7 +64,7 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
     }
 
     @Override
-    public Promise<Keyed> resultsOfUsedKey(Key key, String fingerprint) {
+    public Promise<Keyed> resultsOfUsedKey(KeyedCalls.Key key, String fingerprint) {
         return keys.unlessKnown(key, fingerprint, () -> {
             throw new Refusals.NoSuchKey();
         });
@@ -93,7 +92,7 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
                 .orElseGet(() -> promised(post.key, first.fingerprint()));
     }
 
-    private Reply promised(Key key, String fingerprint) {
+    private Reply promised(KeyedCalls.Key key, String fingerprint) {
         return new Reply.Promised(hosts.at(hosts.ownKernel()).resultsOfUsedKey(key, fingerprint));
     }
 }

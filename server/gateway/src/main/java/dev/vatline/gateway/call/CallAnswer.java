@@ -200,7 +200,8 @@ public final class CallAnswer {
     }
 
     private static HttpReply noRoom() {
-        String why = "the call has run, but this node has no memory for its result until earlier ones have been read";
+        String why =
+                "the call has run, but this node has no memory for its result until earlier ones have been read, or in this batch";
         return show(new Failure(Certainty.UNKNOWN, "Overloaded", why, ORIGIN));
     }
 

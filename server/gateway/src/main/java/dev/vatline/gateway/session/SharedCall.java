@@ -10,19 +10,24 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.directory.FrontDesk;
 import io.netty.channel.ChannelFutureListener;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One HTTP request's use of its token's shared session. All that it holds is let go once it has its reply. */
 public final class SharedCall {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final HttpReply GONE = HttpReply.text(499, "the caller has gone");
 
     private final Request request;
     private final WebSessions.Shared session;
     private final Relay relay;
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    private final IntPredicate room;
     private Loop.Timer patience = () -> {};
     private boolean isHandedOver;
 
@@ -30,8 +35,9 @@ public final class SharedCall {
         session = sessions.join(request);
         this.request = request;
         relay = session.relay();
+        room = session::hasRoomForAnswer;
         // A call that has been sent still runs if the caller goes away.
-        ChannelFutureListener gone = _ -> reply.complete(HttpReply.text(499, "the caller has gone"));
+        ChannelFutureListener gone = _ -> reply.complete(GONE);
         var _ = request.socket().closeFuture().addListener(gone);
         var _ = reply.whenComplete((answer, _) -> {
             patience.cancel();
@@ -39,6 +45,28 @@ public final class SharedCall {
             request.socket().closeFuture().removeListener(gone);
             session.leave(request, isHandedOver ? null : answer);
         });
+    }
+
+    private SharedCall(SharedCall whole, IntPredicate room) {
+        session = whole.session;
+        request = whole.request;
+        relay = whole.relay;
+        this.room = room;
+    }
+
+    /** Parts that each have a reply of their own, and end with this. Their results share {@code mostBytes}. */
+    public List<SharedCall> split(int count, int mostBytes) {
+        long[] takenBytes = {0};
+        IntPredicate shared = bytes -> {
+            long total = takenBytes[0] + bytes;
+            boolean fits = total <= mostBytes && room.test((int) total);
+            takenBytes[0] += fits ? bytes : 0;
+            return fits;
+        };
+        List<SharedCall> parts =
+                Stream.generate(() -> new SharedCall(this, shared)).limit(count).toList();
+        var _ = reply.whenComplete((_, _) -> parts.forEach(part -> part.reply.complete(GONE)));
+        return parts;
     }
 
     public Relay relay() {
@@ -91,7 +119,7 @@ public final class SharedCall {
     }
 
     public boolean hasRoomFor(int answerBytes) {
-        return session.hasRoomForAnswer(answerBytes);
+        return room.test(answerBytes);
     }
 
     /** Another handler has the body now, and counts the answer. */

@@ -152,6 +152,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter implements Answering 
                     : new Rejection(400, "BadRequest", "this is not an HTTP/1.1 request");
         }
         QueryStringDecoder target = target(head);
+        isKeyed |= target.path().equals(Request.BATCH_PATH);
         List<WebRoutes.Route> routes = lobby.routes.at(target.path());
         isShared = routes.stream().anyMatch(WebRoutes.Route::isShared);
         mayBeCopy = isShared && target.parameters().containsKey(Request.TICKET_PARAMETER);

@@ -71,7 +71,8 @@ final class HttpReplies {
 
     /** Never fails. */
     static CompletionStage<HttpReply> ask(WebRoutes.Route route, Request request) {
-        boolean isKeyed = request.header(Request.KEY_HEADER) != null;
+        boolean isKeyed =
+                request.header(Request.KEY_HEADER) != null || request.path().equals(Request.BATCH_PATH);
         try {
             return route.handler().handle(request).exceptionally(failure -> of(failure, isKeyed));
         } catch (RuntimeException failure) {

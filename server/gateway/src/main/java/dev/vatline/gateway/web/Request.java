@@ -28,6 +28,9 @@ public record Request(
     public static final String KEY_HEADER = "idempotency-key";
     public static final String TICKET_PARAMETER = "ticket";
 
+    /** Where keyed calls come in batches, with their keys in the body. */
+    public static final String BATCH_PATH = "/calls";
+
     /** A secret that the node accepted, and the token that it belongs to. */
     public record Bearer(Token token, String secret) {
         @Override

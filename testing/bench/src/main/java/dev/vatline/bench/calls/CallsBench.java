@@ -45,6 +45,8 @@ public final class CallsBench {
         ONCE,
         POST,
         KEYED_POST,
+        /** Keyed calls, in POSTs that each have many. */
+        KEYED_BATCH,
         WEBSOCKET,
         /** Vats, whose counters are kept by a service's Java workers. */
         SERVICE,
@@ -60,7 +62,7 @@ public final class CallsBench {
         }
 
         boolean isWeb() {
-            return isPost() || this == WEBSOCKET;
+            return isPost() || this == KEYED_BATCH || this == WEBSOCKET;
         }
 
         @Override
@@ -211,7 +213,8 @@ public final class CallsBench {
     private Caller makeCaller(int number, WayIn way) {
         int stride = Math.max(1, settings.inFlight / MOST_SAMPLES_IN_FLIGHT);
         return switch (settings.source) {
-            case CLIENT, ONCE, POST, KEYED_POST, WEBSOCKET -> new ClientCaller(way, seedOf(number), stride, progress);
+            case CLIENT, ONCE, POST, KEYED_POST, KEYED_BATCH, WEBSOCKET ->
+                new ClientCaller(way, seedOf(number), stride, progress);
             case VATS, SERVICE, SERVICE_POST ->
                 client.await(
                         client.create(

@@ -1,6 +1,7 @@
 package dev.vatline.bench.calls;
 
 import dev.vatline.bench.load.Mix;
+import dev.vatline.bench.web.Batcher;
 import dev.vatline.bench.web.Poster;
 import dev.vatline.bench.web.RpcSocket;
 import dev.vatline.client.Client;
@@ -41,6 +42,7 @@ record WayIn(IntFunction<CompletableFuture<Long>> increment, Runnable closer) im
                         () -> {});
             case POST -> posts(new Poster(cluster), vats, () -> null);
             case KEYED_POST -> posts(new Poster(cluster), vats, keys);
+            case KEYED_BATCH -> batches(new Batcher(new Poster(cluster)), vats, keys);
             case WEBSOCKET -> socket(new RpcSocket(cluster), vats);
         };
     }
@@ -55,6 +57,13 @@ record WayIn(IntFunction<CompletableFuture<Long>> increment, Runnable closer) im
                 counter -> poster.call(
                         vats.get(counter % vats.size()), "increment", counter + "," + JSON_PAYLOAD, keys.get()),
                 poster::close);
+    }
+
+    private static WayIn batches(Batcher batcher, List<String> vats, Supplier<String> keys) {
+        return new WayIn(
+                counter -> batcher.call(
+                        vats.get(counter % vats.size()), "increment", counter + "," + JSON_PAYLOAD, keys.get()),
+                batcher::close);
     }
 
     private static WayIn socket(RpcSocket socket, List<String> vats) {

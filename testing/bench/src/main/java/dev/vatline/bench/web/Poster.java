@@ -43,6 +43,11 @@ public final class Poster implements AutoCloseable {
                 .thenApply(answer -> countIn(answer.body()));
     }
 
+    /** Returns the body of the answer. */
+    CompletableFuture<String> postBatch(String body) {
+        return post(address.resolve("/calls"), body, null).thenApply(HttpConnections.Answer::body);
+    }
+
     @Override
     public void close() {
         connections.close();
