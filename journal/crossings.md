@@ -75,6 +75,20 @@ Safety is unchanged. A host lists the tickets that are *unused*, so one that has
 | Send the call behind the ticket's use | It saves the same two crossings, but needs version 6, and a turn for each ticket in place of one for a book. |
 | Tickets that are only a time and a random number | A host would have to remember every used one, and a clock that went back would let a copy run. |
 
+## Where a key's home costs a crossing
+
+Take a caller and a vat in the east, and a key whose home is in the west. In one history the key is new. In the other, an earlier attempt with that key went to the west a moment ago, perhaps for another vat. The east sees the same in both, and must run the call in only one.
+So it must hear from the west first, which is two crossings, and the call's own commit is two more. Only a home in the east avoids that, and every region must then agree that the home is there.
+
+`token create --keys-in` therefore lists a region's shards in a new holder's grant, and its keys hash over those. The list has numbers of shards, so it outlasts moves, retirements and heirs. The map gives it to each later token of the holder, and refuses another.
+
+| Other option | Why not |
+|---|---|
+| A header that names the key's region | A retry with another header, or to a node of 0.5.0, would run again. |
+| Store the region's name, and find its shards for each key | A kernel's region can change, and a key would then have two homes. |
+| Hosts read the list from the map | A host with an older map would look in the wrong shard. The grant comes with the request. |
+| Let an existing holder's keys move | Both homes would have to be asked for a key's lifetime, which has no bound while its call waits. |
+
 ## Batches
 
 `POST /calls` sorts its calls by their keys' shards, and sends each shard up to 64 in one request. Those share the host's two turns, and one lookup for each vat. A single POST is a batch of one, so there is one mechanism.

@@ -24,6 +24,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | Notes after a value that say which texts are times | `notesTimes`, in a vat and in a client. A client of 0.5.0 reads them as dates that apply nowhere. |
 | The host's `postOnce`, `startPosts`, `replyToPosts` and `resultsOfUsedKey` | `KeyedSender` in the gateway |
 | The host's `placeOf`, `notePlace` and `findHere` | `Whereabouts.find` |
+| A grant with shards for its keys, and a shard's number after a key's holder | `TokenChanges` refuses such a token at 5. A map's leader of 0.5.0 ignores the shards, and makes an ordinary holder. |
 | A service's table `traces` | `CallQueue` leaves it empty at 5. |
 | The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
 | The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |

@@ -117,6 +117,13 @@ public final class TokenCommand {
                                     "Share sessions with this holder's other tokens, to replace one without a gap.")
                     @Nullable
                     String holder,
+            @Option(
+                            names = "--keys-in",
+                            paramLabel = "REGION",
+                            description =
+                                    "For a new holder: keep the keys of its POSTs in this region, for good. POSTs there to vats there are then quicker.")
+                    @Nullable
+                    String keysIn,
             @Mixin Operator operator)
             throws IOException {
         if (administer) {
@@ -135,6 +142,9 @@ public final class TokenCommand {
                                         "--expires must be a time such as 30m, 12h or 90d"));
         // A cluster that cannot be named must leave no secret behind.
         var _ = operator.client();
+        if (keysIn != null) {
+            grant = grant.withKeysIn(Optional.of(operator.metadata().map().shardsIn(keysIn)));
+        }
         issue(new Token(name, writeSecret(file), grant, expiryMillis), file, operator::amend, () -> readMap(operator));
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
     }

@@ -10,6 +10,7 @@ import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param holder the principal's name. Each holder has its own session names.
  * @param names the vats that it may look up: whole names, or prefixes that end in {@code *}
  * @param methods those that it may call, on any object, in the same form
+ * @param keyShards those that have its keys of POSTs, unless all shards do. They are fixed when the holder is first made, so that
+ *     a key never has two homes. From cluster version 6 on.
  */
-public record Grant(String holder, List<Role> roles, List<String> names, List<String> methods) {
+public record Grant(
+        String holder, List<Role> roles, List<String> names, List<String> methods, Optional<List<Integer>> keyShards) {
     public static final List<String> ALL = List.of("*");
 
     /** Starts a name or a pattern of services that may be served. No other pattern gives that right. */
@@ -32,6 +36,11 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
     private static final int SHORT_FORM = 1;
 
     private static final int FULL_FORM = 2;
+    private static final int FORM_WITH_SHARDS = 3;
+
+    public Grant(String holder, List<Role> roles, List<String> names, List<String> methods) {
+        this(holder, roles, names, methods, Optional.empty());
+    }
 
     public Grant(String holder, boolean administer, List<String> names) {
         this(holder, administer ? List.of(Role.ADMINISTER) : List.of(), names, ALL);
@@ -39,6 +48,17 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
 
     public static Grant everything(String holder) {
         return new Grant(holder, true, ALL);
+    }
+
+    public Grant withKeysIn(Optional<List<Integer>> shards) {
+        return new Grant(holder, roles, names, methods, shards);
+    }
+
+    /** The shard that has one of the holder's keys. Saved rows depend on this, so it can never change. */
+    public int shardOfKey(String key, Topology topology) {
+        return keyShards
+                .map(shards -> shards.get(Math.floorMod(Topology.hash(key), shards.size())))
+                .orElseGet(() -> topology.shardOf(key));
     }
 
     public boolean administer() {
@@ -104,7 +124,7 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
     public Grant with(Grant more) {
         List<Role> both =
                 Stream.concat(roles.stream(), more.roles.stream()).distinct().toList();
-        return new Grant(holder, both, union(names, more.names), union(methods, more.methods));
+        return new Grant(holder, both, union(names, more.names), union(methods, more.methods), keyShards);
     }
 
     private static List<String> union(List<String> patterns, List<String> more) {
@@ -125,7 +145,8 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
 
     public String describe() {
         return "holder " + holder + ", names " + names + (methods.equals(ALL) ? "" : ", methods " + methods)
-                + roles.stream().map(role -> ", may " + role).collect(Collectors.joining());
+                + roles.stream().map(role -> ", may " + role).collect(Collectors.joining())
+                + keyShards.map(shards -> ", keys in shards " + shards).orElse("");
     }
 
     /** Whether a name is one of these, or starts with one that ends in {@code *}. */
@@ -146,8 +167,11 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
         if (equals(new Grant(holder, administer(), names))) {
             out.tag(SHORT_FORM).text(holder).flag(administer()).list(names, (name, to) -> to.text(name));
         } else {
-            out.tag(FULL_FORM).text(holder).list(roles, (role, to) -> to.choice(role));
+            out.tag(keyShards.isEmpty() ? FULL_FORM : FORM_WITH_SHARDS)
+                    .text(holder)
+                    .list(roles, (role, to) -> to.choice(role));
             out.list(names, (name, to) -> to.text(name)).list(methods, (method, to) -> to.text(method));
+            keyShards.ifPresent(shards -> out.list(shards, (shard, to) -> to.number(shard)));
         }
         return out.finish();
     }
@@ -155,13 +179,14 @@ public record Grant(String holder, List<Role> roles, List<String> names, List<St
     public static Grant decode(byte[] bytes) {
         return Decoder.whole(bytes, in -> switch (in.tag()) {
             case SHORT_FORM -> new Grant(in.text(), in.flag(), in.list(Decoder::text));
-            case FULL_FORM ->
-                new Grant(
-                        in.text(),
-                        in.list(each -> each.choice(Role.values())),
-                        in.list(Decoder::text),
-                        in.list(Decoder::text));
+            case FULL_FORM -> readFull(in);
+            case FORM_WITH_SHARDS -> readFull(in).withKeysIn(Optional.of(in.list(Decoder::count)));
             default -> throw Decoder.unknown("grant", bytes[0]);
         });
+    }
+
+    private static Grant readFull(Decoder in) {
+        return new Grant(
+                in.text(), in.list(each -> each.choice(Role.values())), in.list(Decoder::text), in.list(Decoder::text));
     }
 }

@@ -187,7 +187,7 @@ public final class Inspector implements AutoCloseable {
     }
 
     /** Throws if the cluster does not make the change. */
-    void amend(MetadataChange amendment) {
+    public void amend(MetadataChange amendment) {
         admin.ask(new AdminRequest.Amend(amendment)).join().expect(AdminReply.Done.class);
     }
 

@@ -82,6 +82,15 @@ record Hosts(
         return at(topology.kernelOfName(name));
     }
 
+    /** The host that has a key's row. */
+    Host shardOf(KeyedCalls.Key key) {
+        return at(topology.kernelOfShard(key.shard(topology)));
+    }
+
+    boolean has(KeyedCalls.Key key) {
+        return topology.kernelOfShard(key.shard(topology)) == ownKernel();
+    }
+
     boolean has(String name) {
         return topology.kernelOfName(name) == ownKernel();
     }

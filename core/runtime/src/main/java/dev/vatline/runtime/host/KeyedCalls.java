@@ -9,6 +9,8 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.session.KeySweep;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
@@ -46,8 +48,32 @@ public record KeyedCalls(
         implements Calls.OfKeyedCalls, Steps.OfKeyedCalls {
     public static final int KEY_CHARS = 255;
 
-    /** Each holder of tokens has its own keys. */
-    public record Key(String holder, String key) {}
+    /**
+     * Each holder of tokens has its own keys.
+     *
+     * @param holder its name. If it has {@linkplain Grant#keyShards shards of its own}, the key's follows, since only a client's
+     *     own request comes with the grant.
+     */
+    public record Key(String holder, String key) {
+        /** No holder's name has it. */
+        private static final char BEFORE_SHARD = 0;
+
+        static Key of(Grant grant, String key, Topology topology) {
+            String shard =
+                    grant.keyShards().isEmpty() ? "" : BEFORE_SHARD + Integer.toString(grant.shardOfKey(key, topology));
+            return new Key(grant.holder() + shard, key);
+        }
+
+        String holderName() {
+            int end = holder.indexOf(BEFORE_SHARD);
+            return end < 0 ? holder : holder.substring(0, end);
+        }
+
+        int shard(Topology topology) {
+            int mark = holder.indexOf(BEFORE_SHARD);
+            return mark < 0 ? topology.shardOf(key) : Integer.parseInt(holder.substring(mark + 1));
+        }
+    }
 
     /**
      * The first request with a key.
@@ -106,7 +132,7 @@ public record KeyedCalls(
         }
         First first = firsts.get(key);
         if (first == null) {
-            Refusal refusal = lost.refusalOfKey(key.key);
+            Refusal refusal = lost.refusalOfKey(key);
             return refusal == null ? Promise.of(call.get()) : Promise.failed(refusal);
         } else if (Collections.disjoint(digests(first.fingerprint), digests(fingerprint))) {
             throw new KeyReused(key.key);
@@ -124,7 +150,7 @@ public record KeyedCalls(
         if (first != null) {
             return Promise.of(first.result.isSettled() ? Optional.of(resultsOf(key, first)) : Optional.empty());
         }
-        Refusal refusal = lost.refusalOfKey(key.key);
+        Refusal refusal = lost.refusalOfKey(key);
         return Promise.failed(refusal == null ? new Refusals.NoSuchKey() : refusal);
     }
 
@@ -148,7 +174,7 @@ public record KeyedCalls(
 
     /** For a token that may not look the vat up. */
     Refusal refusalOfVat(Key key, String vat) {
-        Refusal refusal = isKnown(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key.key());
+        Refusal refusal = isKnown(key) ? new Refusals.NoLongerAllowed(vat) : lost.refusalOfKey(key);
         return refusal == null ? new Refusals.NotAllowed("this token may not look up " + vat) : refusal;
     }
 
@@ -158,7 +184,7 @@ public record KeyedCalls(
     }
 
     boolean isNew(Key key) {
-        return !isKnown(key) && lost.refusalOfKey(key.key()) == null;
+        return !isKnown(key) && lost.refusalOfKey(key) == null;
     }
 
     @Override
@@ -219,7 +245,7 @@ public record KeyedCalls(
     public Promise<Void> reportUnshown(Key key, Promise<Object> result) {
         Failure failure = result.failure().orElseThrow();
         String origin = "%s (the POST of %s with the key %s, which has expired; its caller may have seen this)"
-                .formatted(failure.origin(), key.holder, Values.quote(key.key));
+                .formatted(failure.origin(), key.holderName(), Values.quote(key.key));
         return Promise.failed(
                 new Failure(failure.certainty(), failure.type(), failure.message(), origin, failure.details()));
     }
@@ -258,7 +284,7 @@ public record KeyedCalls(
 
     /** A caller with no session is only shown the names of a result's references, so its node need not be given them. */
     private Keyed withoutReferences(Key key, Value result) {
-        NameHandle kept = References.exported(shown.keepAtShards(key.holder, lotsOf(result)), hosts.scope());
+        NameHandle kept = References.exported(shown.keepAtShards(key.holderName(), lotsOf(result)), hosts.scope());
         List<Long> names = Arrays.stream(result.references()).boxed().toList();
         return new Keyed(
                 Optional.empty(),

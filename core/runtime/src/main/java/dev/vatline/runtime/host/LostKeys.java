@@ -62,8 +62,8 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts) implements Calls.
 
     /** For a key that this shard does not have. A refusal must be returned, since throwing it would undo {@link #start}. */
     @Nullable
-    Refusal refusalOfKey(String key) {
-        if (mayHaveBeenLost(key, this::isInDoubt)) {
+    Refusal refusalOfKey(KeyedCalls.Key key) {
+        if (mayHaveBeenLost(key.shard(hosts.topology()), this::isInDoubt)) {
             start();
             return new Refusals.KeyLost(
                     "an abandoned kernel would have kept this key, so an earlier attempt may have run."
@@ -75,7 +75,9 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts) implements Calls.
     /** For a session that is about to be made. {@code earlierKernel} is negative if this shard knows of none. */
     @Nullable
     Refusal refusalOfSession(String name, int earlierKernel) {
-        if (earlierKernel < 0 ? mayHaveBeenLost(name, this::hasSessionsInDoubt) : hasSessionsInDoubt(earlierKernel)) {
+        if (earlierKernel < 0
+                ? mayHaveBeenLost(hosts.shardNumber(name), this::hasSessionsInDoubt)
+                : hasSessionsInDoubt(earlierKernel)) {
             start();
             return new Refusals.KeyLost("an abandoned kernel may have had the session " + name
                     + ", whose keyed requests would run again. If you have none to retry, use another name." + REMEDY);
@@ -83,8 +85,8 @@ record LostKeys(Table<Integer, Instant> expiries, Hosts hosts) implements Calls.
         return null;
     }
 
-    private boolean mayHaveBeenLost(String name, IntPredicate isInDoubt) {
-        return hosts.shardNumber(name) != hosts.ownKernel() && abandoned().anyMatch(isInDoubt);
+    private boolean mayHaveBeenLost(int shard, IntPredicate isInDoubt) {
+        return shard != hosts.ownKernel() && abandoned().anyMatch(isInDoubt);
     }
 
     private boolean hasSessionsInDoubt(int kernel) {

@@ -263,11 +263,11 @@ record Reception(
 
     @Override
     public Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages) {
-        KeyedCalls.Key own = new KeyedCalls.Key(holder(), key);
+        KeyedCalls.Key own = own(key);
         if (!mayReach(new Post(key, fingerprint, vat, messages), Objects.requireNonNull(hosts.grant()))) {
-            return hosts.shardOf(key).refuseKey(own, vat);
+            return hosts.shardOf(own).refuseKey(own, vat);
         }
-        Calls.OfKeyedCalls keys = hosts.has(key) ? ownKeys : hosts.shardOf(key);
+        Calls.OfKeyedCalls keys = hosts.has(own) ? ownKeys : hosts.shardOf(own);
         return keys.callVatUnlessKnown(own, fingerprint, vat, messages);
     }
 
@@ -277,20 +277,20 @@ record Reception(
         List<PostReplies.Checked> checked =
                 posts.stream().map(post -> check(post, grant)).toList();
         if (posts.size() > MOST_POSTS
-                || posts.stream()
-                                .mapToInt(post -> hosts.shardNumber(post.key()))
+                || checked.stream()
+                                .mapToInt(post -> post.key().shard(hosts.topology()))
                                 .distinct()
                                 .count()
                         != 1) {
             throw new IllegalArgumentException("send from 1 to " + MOST_POSTS + " posts, with keys of one shard");
         }
-        String key = posts.getFirst().key();
+        KeyedCalls.Key key = checked.getFirst().key();
         Calls.OfPostReplies home = hosts.has(key) ? new PostReplies(ownKeys, hosts) : hosts.shardOf(key);
         return home.startPosts(checked);
     }
 
     private PostReplies.Checked check(Post post, Grant grant) {
-        var key = new KeyedCalls.Key(grant.holder(), post.key());
+        var key = KeyedCalls.Key.of(grant, post.key(), hosts.topology());
         try {
             return new PostReplies.Checked(key, post, mayReach(post, grant), Optional.empty());
         } catch (Refusal refusal) {
@@ -321,22 +321,22 @@ record Reception(
 
     @Override
     public Promise<Optional<Keyed>> resultsOfKey(String key) {
-        return hosts.shardOf(key).findKey(new KeyedCalls.Key(holder(), key));
+        return hosts.shardOf(own(key)).findKey(own(key));
     }
 
     @Override
     public Promise<Boolean> mayHaveUsed(String key) {
-        return hosts.shardOf(key).mayHaveHad(new KeyedCalls.Key(holder(), key));
+        return hosts.shardOf(own(key)).mayHaveHad(own(key));
     }
 
     @Override
     public Promise<Boolean> hasEndedUnknown(String key, String failureType) {
-        return hosts.shardOf(key).keepsUnknown(new KeyedCalls.Key(holder(), key), failureType);
+        return hosts.shardOf(own(key)).keepsUnknown(own(key), failureType);
     }
 
     @Override
     public void failureShown(String key) {
-        hosts.shardOf(key).noteFailureShown(new KeyedCalls.Key(holder(), key));
+        hosts.shardOf(own(key)).noteFailureShown(own(key));
     }
 
     @Override
@@ -495,6 +495,11 @@ record Reception(
 
     private long changeCount() {
         return changesSent.getOrDefault("", 0L);
+    }
+
+    private KeyedCalls.Key own(String key) {
+        return KeyedCalls.Key.of(
+                Objects.requireNonNull(hosts.grant(), "only a client can ask this"), key, hosts.topology());
     }
 
     private String holder() {

@@ -78,7 +78,7 @@ public final class SharedCall {
     }
 
     public int shardOfKey(String key) {
-        return session.topology().shardOf(key);
+        return request.caller().token().grant().shardOfKey(key, session.topology());
     }
 
     /** Asking this host saves a turn, though any other would pass the request on. */

@@ -56,6 +56,11 @@ final class MetadataDraft {
         firstMembers = new ArrayList<>(base.firstMembers());
     }
 
+    /** How many parts the directory has. */
+    int shards() {
+        return base.map().directoryKernels();
+    }
+
     void put(ReplicaSet seat) {
         seats.set(seat.kernel() == ClusterMetadata.KEEPERS ? 0 : seat.kernel() + 1, seat);
     }

@@ -30,12 +30,13 @@ record TokenChanges(MetadataDraft draft) {
         }
     }
 
-    /** A new token has its holder's rate. */
+    /** A new token has its holder's rate, and its keys in the same shards. */
     void issue(Token asked) throws Objection {
-        Token token = asked.withRate(draft.tokens.stream()
-                .filter(other -> other.isOf(asked.grant().holder()))
-                .findFirst()
-                .flatMap(Token::callsPerSecond));
+        Token token = asked.withGrant(withKeysOfHolder(asked.grant()))
+                .withRate(draft.tokens.stream()
+                        .filter(other -> other.isOf(asked.grant().holder()))
+                        .findFirst()
+                        .flatMap(Token::callsPerSecond));
         Amender.requireLabel("a token's name", token.name());
         Amender.requireLabel("a token's holder", token.grant().holder());
         if (draft.tokens.contains(token)) {
@@ -106,6 +107,25 @@ record TokenChanges(MetadataDraft draft) {
             throw new Objection(
                     "%s is the last token that can administer and never expires: create another first".formatted(name));
         }
+    }
+
+    /** A holder's keys stay where they are, or a retry would not find its key and would run again. */
+    private Grant withKeysOfHolder(Grant grant) throws Objection {
+        Grant earlier = new Holders(draft.tokens, draft.pastRights).rightsOf(grant.holder());
+        List<Integer> shards = grant.keyShards().orElse(null);
+        if (shards == null) {
+            return earlier == null ? grant : grant.withKeysIn(earlier.keyShards());
+        } else if (draft.clusterVersion < Versions.V6) {
+            throw new Objection("--keys-in needs cluster version 6");
+        } else if (earlier != null && !earlier.keyShards().equals(grant.keyShards())) {
+            throw new Objection(
+                    "the holder %s has its keys elsewhere, and they cannot move: leave out --keys-in, or give a new --holder"
+                            .formatted(Labels.printable(grant.holder())));
+        } else if (shards.isEmpty() || shards.stream().anyMatch(shard -> shard < 0 || shard >= draft.shards())) {
+            throw new Objection(
+                    "keys can be kept only in a region that has some of the kernels that the cluster was founded with");
+        }
+        return grant;
     }
 
     private void requireRightsOfHolder(Grant grant) throws Objection {

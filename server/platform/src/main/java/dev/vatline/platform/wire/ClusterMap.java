@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -235,6 +236,15 @@ public record ClusterMap(
         return heirs.stream()
                 .filter(heir -> !heir.isRepaired)
                 .map(Heir::abandoned)
+                .toList();
+    }
+
+    /** The parts of the directory whose kernels are in a region. */
+    public List<Integer> shardsIn(String region) {
+        List<Integer> kernels = shardKernels(false);
+        return IntStream.range(0, kernels.size())
+                .filter(shard -> kernel(kernels.get(shard)).region().equals(region))
+                .boxed()
                 .toList();
     }
 

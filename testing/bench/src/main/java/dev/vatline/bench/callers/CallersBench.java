@@ -15,13 +15,20 @@ import dev.vatline.bench.web.RpcSocket;
 import dev.vatline.bench.web.Web;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.Inspector;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.inject.Conditions;
+import dev.vatline.runtime.Grant;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -87,6 +94,7 @@ public final class CallersBench {
 
     private Figures measure(LocalCluster cluster) {
         try (Poster poster = new Poster(cluster);
+                Poster local = new Poster(cluster, tokenWithKeysAtHome(cluster));
                 RpcSocket socket = new RpcSocket(cluster)) {
             List<Vat> near = makeVats(cluster.regions().getFirst(), socket);
             List<Vat> far = makeVats(cluster.regions().get(1), socket);
@@ -102,12 +110,23 @@ public final class CallersBench {
             ways.put("websocket", (vat, row) -> socket.call(vat.idOnSocket, "increment", row + JSON_PAYLOAD));
             ways.put("post", (vat, row) -> poster.call(vat.name, "increment", row + JSON_PAYLOAD, null));
             ways.put("keyed_post", (vat, row) -> poster.call(vat.name, "increment", row + JSON_PAYLOAD, keyOf(row)));
+            ways.put("keys_in", (vat, row) -> local.call(vat.name, "increment", row + JSON_PAYLOAD, keyOf(row)));
             ways.forEach((name, way) -> {
                 time(name + "_far", way, far);
                 time(name + "_near", way, near);
             });
             return figures;
         }
+    }
+
+    private String tokenWithKeysAtHome(LocalCluster cluster) {
+        String secret = Tokens.generate(new SecureRandom());
+        List<Integer> shards = client.clusterMap().shardsIn(cluster.regions().getFirst());
+        Grant grant = new Grant("local", false, Grant.ALL).withKeysIn(Optional.of(shards));
+        try (Inspector operator = new Inspector(cluster.operatorOptions())) {
+            operator.amend(new MetadataChange.Issue(new Token("local", Tokens.digest(secret), grant)));
+        }
+        return secret;
     }
 
     private List<Vat> makeVats(String region, RpcSocket socket) {

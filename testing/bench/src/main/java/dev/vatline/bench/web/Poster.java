@@ -24,8 +24,12 @@ public final class Poster implements AutoCloseable {
     private final HttpConnections connections;
 
     public Poster(LocalCluster cluster) {
+        this(cluster, cluster.operatorOptions().token());
+    }
+
+    public Poster(LocalCluster cluster, String token) {
         address = cluster.nodes().getFirst().web().resolve("/call");
-        authorization = Web.authorization(cluster);
+        authorization = "Bearer " + token;
         connections = new HttpConnections(address, Web.authority(cluster));
     }
 
