@@ -34,10 +34,10 @@ public final class CallBatch {
     private CallBatch() {}
 
     public static void addRoutes(WebRoutes routes, WebSessions sessions) {
-        routes.sharedPost(Request.BATCH_PATH, BODY_BYTES, request -> start(request, sessions));
+        routes.sharedPost(Request.BATCH_PATH, BODY_BYTES, request -> start(request, routes, sessions));
     }
 
-    private static CompletionStage<HttpReply> start(Request request, WebSessions sessions) {
+    private static CompletionStage<HttpReply> start(Request request, WebRoutes routes, WebSessions sessions) {
         if (request.header(Request.KEY_HEADER) != null) {
             throw malformed("it has an Idempotency-Key, where each call needs its own");
         }
@@ -52,6 +52,7 @@ public final class CallBatch {
             if (items.stream().mapToInt(item -> item.order().hops().size()).sum() > CallOrder.MOST_HOPS) {
                 throw tooMany();
             }
+            routes.charge(request, Math.max(0, items.size() - 1));
             answerOnceAllAre(batch, parts);
             new KeyedSender(batch, Relay.trace(request.header("traceparent"))).send(items);
         });

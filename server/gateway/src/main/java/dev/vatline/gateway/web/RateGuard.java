@@ -11,8 +11,9 @@ record RateGuard(Rates rates, WebRoutes.Handler handler) implements WebRoutes.Ha
     public CompletionStage<HttpReply> handle(Request request) {
         Token token = request.caller().token();
         // One with a ticket was counted when it was given that, and a copy of it may have run.
-        boolean isCounted =
-                request.parameter(Request.TICKET_PARAMETER) != null && request.header(Request.KEY_HEADER) == null;
+        boolean isCounted = request.parameter(Request.TICKET_PARAMETER) != null
+                && request.header(Request.KEY_HEADER) == null
+                && !request.path().equals(Request.BATCH_PATH);
         long waitNanos = isCounted || token.callsPerSecond().isEmpty()
                 ? 0
                 : rates.meterOf(token).take(1);

@@ -1,6 +1,7 @@
 package dev.vatline.gateway.web;
 
 import dev.vatline.node.access.Rates;
+import dev.vatline.node.access.Token;
 import dev.vatline.runtime.Grant;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
@@ -40,7 +41,15 @@ public final class WebRoutes {
         routes.add(new Route(HttpMethod.POST, path, Access.ANY_TOKEN, bodyBytes, true, new RateGuard(rates, handler)));
     }
 
-    /** The same for a GET. */
+    /** Counts more calls of a shared POST than the one that it was let in as. */
+    public void charge(Request request, int calls) {
+        Token token = request.caller().token();
+        if (token.callsPerSecond().isPresent()) {
+            rates.meterOf(token).charge(calls);
+        }
+    }
+
+    /** A GET for any token, that pages of other origins may make too. */
     public void sharedGet(String path, Handler handler) {
         routes.add(new Route(HttpMethod.GET, path, Access.ANY_TOKEN, 0, true, handler));
     }

@@ -1,8 +1,11 @@
 package dev.vatline.node.access;
 
 import dev.vatline.base.Names;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import dev.vatline.wire.session.CallRate;
 import java.util.List;
 import java.util.Map;
@@ -43,9 +46,14 @@ public final class Rates {
         public synchronized long take(long calls) {
             long waitNanos = Math.max(0, aheadNanos() - BURST_NANOS + 1);
             if (waitNanos == 0) {
-                paidNanos = Math.max(paidNanos, steadyNanos.getAsLong()) + calls * SECOND_NANOS / callsPerSecond;
+                charge(calls);
             }
             return waitNanos;
+        }
+
+        /** Counts calls that go whatever the count is. */
+        public synchronized void charge(long calls) {
+            paidNanos = Math.max(paidNanos, steadyNanos.getAsLong()) + calls * SECOND_NANOS / callsPerSecond;
         }
 
         /** A lookup and a call on its result count as one. */
@@ -56,8 +64,8 @@ public final class Rates {
             for (Act act : acts) {
                 if (act instanceof Act.Send send && !Names.isHost(send.target())) {
                     toOthers++;
-                } else if (act instanceof Act.Send send && !UNCOUNTED.contains(Values.methodOf(send.message()))) {
-                    toHosts++;
+                } else if (act instanceof Act.Send send) {
+                    toHosts += callsIn(send.message());
                 }
             }
             return toHosts + toOthers == 0 || take(Math.max(toHosts, toOthers)) == 0;
@@ -75,6 +83,27 @@ public final class Rates {
 
         private synchronized long aheadNanos() {
             return paidNanos - steadyNanos.getAsLong();
+        }
+    }
+
+    /** Of a message to a host. One that is malformed counts as one, and its host refuses it. */
+    private static int callsIn(Value message) {
+        String method = Values.methodOf(message);
+        if (!method.equals("postOnce")) {
+            return UNCOUNTED.contains(method) ? 0 : 1;
+        }
+        try {
+            ValueReader in = ValueReader.open(message, null);
+            in.startList();
+            var _ = in.nextName();
+            var _ = in.nextItem();
+            int posts = 0;
+            for (in.startList(); in.nextItem(); in.skip()) {
+                posts++;
+            }
+            return Math.max(1, posts);
+        } catch (ValueException _) {
+            return 1;
         }
     }
 

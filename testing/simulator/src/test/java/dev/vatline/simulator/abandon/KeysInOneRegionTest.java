@@ -69,7 +69,8 @@ class KeysInOneRegionTest {
         Restore backup = Backups.take(world, folder);
         world = World.plan().restoring(backup).start();
 
-        assertThat(payAll(connect("first", "east"), EAST)).containsOnly(1L);
+        assertThat(issue("second", Optional.empty())).isEmpty();
+        assertThat(payAll(connect("second", "east"), EAST)).containsOnly(1L);
     }
 
     @Test

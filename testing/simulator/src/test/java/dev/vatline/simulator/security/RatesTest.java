@@ -13,10 +13,13 @@ import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.simulator.node.Traffic;
+import dev.vatline.values.directory.FrontDesk;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +68,22 @@ class RatesTest {
         assertThat(secondsSince(startNanos)).isLessThan(1);
         assertThat(client.await(tally.count(201))).isEqualTo(201);
         assertThat(secondsSince(startNanos)).isBetween(198.0, 201.0);
+    }
+
+    @Test
+    void eachPostOfABatchCounts() {
+        start(World.plan());
+        issue("ann");
+        limit(1);
+        Posts port = new Posts(connect("ann"), 0);
+        FrontDesk.Post post = port.of("key", newTally(), "count", 1);
+        world.run(Duration.ofSeconds(2));
+        long startNanos = world.nowNanos();
+
+        assertThat(world.await(port.send(Collections.nCopies(50, post)).getLast()))
+                .isEqualTo(1L);
+        assertThat(world.await(port.send(post))).isEqualTo(1L);
+        assertThat(secondsSince(startNanos)).isBetween(48.0, 51.0);
     }
 
     @Test
