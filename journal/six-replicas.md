@@ -33,3 +33,47 @@ to a smaller group hears of that entry from any three others, and then uses the 
 
 **The gate** of a marked group opens on any four sound answers, after one second. Safety does not need that second. It lets two old disks hear a third that is current. Three empty disks still shut the gate.
 An [override](overrides.md) then needs three sound disks, which must have every commit.
+
+## Packets between regions
+
+With three replicas, a leader and one follower are a majority, so that follower [releases](../docs/architecture.md#replicas-in-three-regions) packets. With six, the leader waits for its neighbour's sync, and the packet then passes
+through both followers of its region. If one of those three is down, a follower in the third region takes its place. That hop takes 80 ms, which is the least that four copies allow, where waiting for the commit takes 120.
+
+Entries go to one follower of a distant region, which passes them on at once. Raft allows any delay or loss of an `Append`, so this cannot affect safety. Answers and heartbeats go straight, so a dead carrier causes no election.
+A follower that falls behind in this way is fed directly for five seconds. A dead leader is also replaced from its own region if possible, where its callers are.
+
+These are simulated ten-hop chains on 15 nodes, running ahead. Times are the median and p99 in milliseconds.
+
+| | Within a region | Between regions | Bytes between regions for a hop |
+|---|---|---|---|
+| Three | 91, 94 | 469, 476 | 4,688 |
+| Six | 93, 96 | 480, 485 | 9,111 |
+| Three, with compressed log packets | 91, 94 | 469, 475 | 3,321 |
+| Six, compressed, and **each entry crosses once** | 93, 95 | 481, 486 | 3,501 |
+| A machine is down: three | 417, 747 | 544, 707 | |
+| Six, as first tried | 420, 591 | 715, 951 | |
+| Six, with **routes through the third region** and a leader from its own | 132, 173 | 662, 756 | |
+
+**A miss.** With a machine down, a chain between regions is still slower with six than with three. A dead machine is on the route of four times as many hops, and no fourth copy is nearer than the third region.
+That lasts until its replicas are rebuilt. The first trial also had two slow runs in four on three shared cores, which were never explained.
+
+## The map
+
+Every restarted kernel waits for the map, so the map has six replicas wherever `KeeperCount` finds places, whatever the kernels have. It is founded with three, because a cluster's id covers its first keepers, and grows at version 6.
+
+| Option | Verdict |
+|---|---|
+| Six in two regions | Rejected where kernels have three. As 3+3 the map would stop with either region. Where kernels have six, it is 4+2. |
+| Add whichever nodes are up | Rejected. Four or five stop with a region that three outlive, so the map grows in one step. |
+| Refuse a drain that leaves too few places | Rejected, as ordinary use. The map goes back to three. |
+| Run ahead while one of six keepers is down | Tried, and undone. The loss of a region would then stop the map, and the kernels that had run ahead with it. |
+
+The price is that a region and one more machine stop the map if that is one of four machines, where with three keepers it is one of two.
+
+Simulated clusters widen their map only if their plan asks, as `vatline sim` does. At least 15 directed tests cut off or destroy the nodes of a map of three, which small clusters still have, or assert the map's version.
+
+## How it was checked
+
+`SixReplicasStormTest` runs the log's three storms on six, and `SixStorm`. That one cuts the leader off with two or three others, just after a change of members, and then has one of them forget and change sides.
+It also elects twins, parts a region's followers, grows and shrinks the group, and leaves two machines dead among power cuts. Without the third or the fourth rule it loses commits. Without the first or the second, `Members` refuses the change.
+`SixReplicasTest` has the twelve faults on whole clusters, and `vatline sim --replicas 6` runs random programs under the oracle.

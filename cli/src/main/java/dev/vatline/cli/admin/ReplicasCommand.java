@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "replicas",
         description = {
-            "Show how many replicas a running cluster's kernels and map have, or give them more while it serves.",
+            "Show how many replicas a running cluster's kernels have, or give them more while it serves.",
             "",
             "Every node must be running. Leave the configuration files as they are: they describe the cluster as it was founded."
         })
@@ -52,6 +52,6 @@ public final class ReplicasCommand implements Callable<Integer> {
     }
 
     private static String describe(int replicas) {
-        return "Each kernel, and the map, has " + (replicas == 1 ? "one replica." : replicas + " replicas.");
+        return "Each kernel has " + (replicas == 1 ? "one replica." : replicas + " replicas.");
     }
 }

@@ -155,7 +155,7 @@ public final class SimCommand implements Callable<Integer> {
         if (abandon) {
             return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
         }
-        Setting setting = cluster(ofSeed);
+        Setting setting = cluster(ofSeed).withWideningMap();
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
                 ? setting.withEvents().withServices()
                 : setting;

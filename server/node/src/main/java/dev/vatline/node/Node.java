@@ -577,7 +577,14 @@ public final class Node implements Acceptor {
 
         @Override
         public MapLeader startMap(Leadership leadership) {
-            return new MapLeader(leadership, firstLoop, self, tuning.checkInMillis(), tuning.deadAfterMillis(), map);
+            return new MapLeader(
+                    leadership,
+                    firstLoop,
+                    self,
+                    tuning.checkInMillis(),
+                    tuning.deadAfterMillis(),
+                    tuning.widensMap(),
+                    map);
         }
 
         @Override

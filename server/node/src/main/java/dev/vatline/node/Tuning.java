@@ -13,6 +13,7 @@ import dev.vatline.node.peer.PeerRouter;
  * @param balances whether it reports its load, so that work can be moved off it
  * @param kernels how many kernels it has the cores and the heap to lead
  * @param otherRegionsConfirmTime whether a turn that uses time always waits for another region to confirm it
+ * @param widensMap whether the map gets six replicas where kernels have three. Only the simulator turns it off.
  */
 public record Tuning(
         Settings kernel,
@@ -22,7 +23,8 @@ public record Tuning(
         boolean balances,
         PeerRouter.Options peers,
         int kernels,
-        boolean otherRegionsConfirmTime) {
+        boolean otherRegionsConfirmTime,
+        boolean widensMap) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
 
@@ -41,7 +43,8 @@ public record Tuning(
                 true,
                 new PeerRouter.Options(warmNodes, secondCopies),
                 1,
-                false);
+                false,
+                true);
     }
 
     public Tuning with(Crowding.Threshold threshold) {
@@ -57,7 +60,8 @@ public record Tuning(
                 balances,
                 peers,
                 kernels,
-                otherRegionsConfirmTime);
+                otherRegionsConfirmTime,
+                widensMap);
     }
 
     private Tuning with(PeerRouter.Options options) {
@@ -69,25 +73,65 @@ public record Tuning(
                 balances,
                 options,
                 kernels,
-                otherRegionsConfirmTime);
+                otherRegionsConfirmTime,
+                widensMap);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, maxClients, balances, peers, kernels, otherRegionsConfirmTime);
+        return new Tuning(
+                kernel,
+                checkInMillis,
+                millis,
+                maxClients,
+                balances,
+                peers,
+                kernels,
+                otherRegionsConfirmTime,
+                widensMap);
     }
 
     public Tuning withKernels(int count) {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, maxClients, balances, peers, count, otherRegionsConfirmTime);
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                maxClients,
+                balances,
+                peers,
+                count,
+                otherRegionsConfirmTime,
+                widensMap);
     }
 
     public Tuning withBalancing(boolean isOn) {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, maxClients, isOn, peers, kernels, otherRegionsConfirmTime);
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                maxClients,
+                isOn,
+                peers,
+                kernels,
+                otherRegionsConfirmTime,
+                widensMap);
     }
 
     public Tuning withOtherRegionsConfirmingTime(boolean isOn) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, maxClients, balances, peers, kernels, isOn);
+        return new Tuning(
+                kernel, checkInMillis, deadAfterMillis, maxClients, balances, peers, kernels, isOn, widensMap);
+    }
+
+    public Tuning withWideningMap(boolean isOn) {
+        return new Tuning(
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                maxClients,
+                balances,
+                peers,
+                kernels,
+                otherRegionsConfirmTime,
+                isOn);
     }
 
     public Tuning withRunningAhead(boolean isOn) {
@@ -107,6 +151,14 @@ public record Tuning(
         Settings settings = kernel.with(kernel.caps().forHeap(heapBytes, kernels));
         int clients = (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT);
         return new Tuning(
-                settings, checkInMillis, deadAfterMillis, clients, balances, peers, kernels, otherRegionsConfirmTime);
+                settings,
+                checkInMillis,
+                deadAfterMillis,
+                clients,
+                balances,
+                peers,
+                kernels,
+                otherRegionsConfirmTime,
+                widensMap);
     }
 }

@@ -95,7 +95,7 @@ final class NodeStarter {
         Node node = Node.start(
                 host.nodeName(),
                 founding.withFingerprint(clusterIds.getOrDefault(host.name(), founding.fingerprint())),
-                plan.tuning,
+                plan.tuning.withWideningMap(plan.widensMap),
                 machine,
                 topology -> opener(host, topology, loops.getFirst(), machine.seed()),
                 bug -> {

@@ -34,6 +34,7 @@ public final class Plan {
     int zones;
     int replicas = 3;
     boolean isDevelopment;
+    boolean widensMap;
     int kernelsPerNode = 1;
     private boolean isFoundedByInit;
     int clusterVersion = Versions.OF_RELEASE.newest();
@@ -91,6 +92,15 @@ public final class Plan {
     public Plan development() {
         isDevelopment = true;
         return replicas(1);
+    }
+
+    /**
+     * Lets the map grow to six replicas where the nodes allow that, as it does in a real cluster. Otherwise it has as many as a kernel,
+     * so that a test knows which nodes hold it.
+     */
+    public Plan wideningMap() {
+        widensMap = true;
+        return this;
     }
 
     public Plan kernelsPerNode(int count) {

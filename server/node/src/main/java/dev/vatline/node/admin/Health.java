@@ -141,13 +141,13 @@ public final class Health {
         });
     }
 
-    /** Whether every group has a leader, and so many voters that have caught up. */
+    /** Whether every group has a leader, and at least so many voters, which have all caught up. */
     public boolean hasReplicas(int count) {
         return Stream.concat(Stream.of(reports.keepers()), map.liveKernels().stream())
                 .allMatch(seat -> {
                     Lead lead = lead(seat.kernel());
                     return lead != null
-                            && seat.replicas().size() == count
+                            && seat.replicas().size() >= count
                             && seat.replicas().stream()
                                     .map(this::node)
                                     .allMatch(node -> node != null

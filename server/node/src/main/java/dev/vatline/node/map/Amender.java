@@ -182,6 +182,7 @@ final class Amender {
                     .anyMatch(other -> seat.kernel() == ClusterMetadata.KEEPERS
                             || Crossings.mayFollowFrom(draft, seat, node.id(), other.region()));
             if (!canCross
+                    && seat.replicas().size() <= draft.layout.replicas()
                     && !willGoToItsHeir(seat, node)
                     && !canGoBack(seat, node)
                     && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {

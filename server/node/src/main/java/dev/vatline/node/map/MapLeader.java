@@ -72,6 +72,7 @@ public final class MapLeader {
     private final Self self;
     private final Outlet outlet;
     private final CheckIns roll;
+    private final boolean widensMap;
     private final FolderDoubts folders;
     private final List<ReplicaSet> settled = new ArrayList<>();
     private final Measurements measurements = new Measurements();
@@ -97,7 +98,13 @@ public final class MapLeader {
     private Loop.Timer timer;
 
     public MapLeader(
-            Leadership leadership, Loop loop, Self self, long checkInMillis, long deadAfterMillis, Outlet outlet) {
+            Leadership leadership,
+            Loop loop,
+            Self self,
+            long checkInMillis,
+            long deadAfterMillis,
+            boolean widensMap,
+            Outlet outlet) {
         this.leadership = leadership;
         this.loop = loop;
         this.self = self;
@@ -120,6 +127,7 @@ public final class MapLeader {
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
+        this.widensMap = widensMap;
         expulsions = new Expulsions(leadership.rows(), roll);
         secondRegion = new SecondRegion(leadership, roll, outlet);
         timer = loop.schedule(PLAN_NANOS, this::plan);
@@ -250,10 +258,7 @@ public final class MapLeader {
                 held.add(isHeld ? progress.as(Progress.Kind.COMMITTED) : progress.echo());
             }
         }
-        List<Integer> keepers = latest.keepers().replicas();
-        // Six keepers can spare one and still outlive another.
-        boolean hasAllKeepers =
-                keepers.stream().filter(roll::isPresent).count() >= Math.min(keepers.size(), keepers.size() / 2 + 2);
+        boolean hasAllKeepers = latest.keepers().replicas().stream().allMatch(roll::isPresent);
         return new PeerMessage.Counted(
                 self.metadata().version(),
                 term,
@@ -533,6 +538,9 @@ public final class MapLeader {
         settled.clear();
         for (ShedOrder order : Planner.shed(draft, roll, measurements, vats)) {
             outlet.order(latest.map().kernel(order.kernel()).replicas().getFirst(), order);
+        }
+        if (widensMap) {
+            Planner.resizeKeepers(draft, roll);
         }
         List<ListedMove> moves = Planner.step(draft, roll, measurements, rests).stream()
                 .map(this::describe)

@@ -137,6 +137,14 @@ final class Planner {
         new Planner(draft, roll, new Measurements(), new Rests()).fill();
     }
 
+    /** The map goes to six in one step or not at all, since four or five would stop with a region that three outlive. */
+    static void resizeKeepers(MetadataDraft draft, CheckIns roll) {
+        KeeperCount count = new KeeperCount(draft, roll);
+        if (draft.seats.getFirst().replicas().size() != count.wanted()) {
+            new Planner(draft, roll, new Measurements(), new Rests()).resizeKeepers(count);
+        }
+    }
+
     /** Whether enough of a group is up for it to change its members. */
     static boolean canChange(ReplicaSet seat, CheckIns roll) {
         long present = seat.holders().stream().filter(roll::isPresent).count();
@@ -151,6 +159,20 @@ final class Planner {
     private void callOff() {
         for (ReplicaSet seat : draft.liveSeats()) {
             new Retreats(draft, roll).of(seat).ifPresent(back -> replace(seat, back));
+        }
+    }
+
+    private void resizeKeepers(KeeperCount count) {
+        ReplicaSet keepers = draft.seats.getFirst();
+        int wanted = count.wanted();
+        if (keepers.replicas().size() > wanted && canChange(keepers, roll)) {
+            replace(keepers, count.shrunk(keepers, wanted));
+        } else if (keepers.replicas().size() < wanted && isSteady(keepers)) {
+            Optional<ReplicaSet> larger = Optional.of(keepers);
+            for (int size = keepers.replicas().size(); size < wanted; size++) {
+                larger = larger.flatMap(this::withNewcomer);
+            }
+            larger.filter(seat -> count.havePlacesForSix(seat.replicas())).ifPresent(seat -> replace(keepers, seat));
         }
     }
 
@@ -231,7 +253,7 @@ final class Planner {
         if (!isKeepers && draft.layout.placement() == Placement.REGION) {
             return List.of(held.getFirst());
         }
-        int share = Placement.shareOfRegion(draft.layout.replicas());
+        int share = Placement.shareOfRegion(Math.max(draft.layout.replicas(), held.size() + 1));
         ToIntFunction<String> rank = region -> {
             int count = Collections.frequency(held, region);
             return !isKeepers ? -count : count < share ? count : held.size() + share - count;

@@ -44,5 +44,7 @@ public enum Chore {
     /** Raises the version of a cluster that began at the oldest one of this release. */
     RAISE,
     /** Gives a cluster with three replicas six. */
-    GROW_TO_SIX
+    GROW_TO_SIX,
+    /** Lets the map have six replicas beside kernels of three, wherever the nodes allow that. */
+    WIDEN_MAP
 }

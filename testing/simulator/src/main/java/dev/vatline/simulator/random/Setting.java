@@ -102,7 +102,8 @@ public record Setting(
                 Chore.CALL_SERVICE,
                 Chore.POST_WITH_KEYS,
                 Chore.GROW_TO_SIX,
-                Chore.EMIT));
+                Chore.EMIT,
+                Chore.WIDEN_MAP));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -238,6 +239,11 @@ public record Setting(
     /** This run, with topics beside its programs, unless their checker could not judge it. */
     public Setting withEvents() {
         return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.EMIT);
+    }
+
+    /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */
+    public Setting withWideningMap() {
+        return isTimed || replicas != 3 || chores.contains(Chore.ABANDON) ? this : withChore(Chore.WIDEN_MAP);
     }
 
     Setting withChore(Chore chore) {
@@ -377,6 +383,9 @@ public record Setting(
                 && (!chores.contains(Chore.ABANDON) || losesPairs())
                 && (nodesPerRegion < finalReplicas() || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
+        }
+        if (chores.contains(Chore.WIDEN_MAP)) {
+            plan.wideningMap();
         }
         if (hasUnmountedStart()) {
             plan.foundedByInit();

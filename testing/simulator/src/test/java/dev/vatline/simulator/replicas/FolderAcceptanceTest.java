@@ -84,7 +84,8 @@ class FolderAcceptanceTest {
                         usual.balances(),
                         usual.peers(),
                         usual.kernels(),
-                        usual.otherRegionsConfirmTime()))
+                        usual.otherRegionsConfirmTime(),
+                        usual.widensMap()))
                 .start();
         world.run(Duration.ofSeconds(4L * checkInSeconds + 1));
         node = world.node(NAME);

@@ -97,6 +97,7 @@ public final class KeeperTest implements MapLeader.Outlet {
             self,
             3_000,
             60_000,
+            /* widensMap= */ true,
             this);
 
     @Test

@@ -93,6 +93,7 @@ class OldFirstTokenTest implements MapLeader.Outlet {
                 self,
                 3_000,
                 60_000,
+                /* widensMap= */ true,
                 this);
         keeper.elected(OVERRIDE_TERM, true);
         return keeper;
