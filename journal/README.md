@@ -26,6 +26,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [A busy vat and its neighbours](busy-neighbours.md) | Why a slow vat's backlog waits in its inbox, and how vats take turns on links, in timers and at the directory |
 | [Crowds of light vats](crowds.md) | Why a million timers ring as one flow, a hot object has a queue of its own, and answers need no grant |
 | [A holder's rate](rates.md) | Why a rate is counted at each node, and delays a session but refuses a POST |
+| [Sharing a service](shared-services.md) | How a service knows its callers, and why a deadline wraps its call |
 | [Working off a backlog](working-off-a-backlog.md) | Seven causes of a collapse under load, and the time that arithmetic allows |
 | [Missed aims for overload](missed-overload-aims.md) | Six hogs and the time to catch up: each figure, its cause, and what a fix needs |
 | [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |

@@ -14,6 +14,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
 | `Space.CROWDED_ALARMS`, and the task `CROWD` | `Alarms.isCrowded` |
 | The change `Rate`, and a token with a rate | `TokenChanges.limit` |
+| A service's tables `places`, `placesOfLanes`, `lastServed` and `expiries`, and the call `service.deadline` | `CallQueue.makeReady`, `TurnServices.withDeadline` and `Lane.forward` |
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
 | The log's entries `TENTATIVE` and `DECISION` | `BatchLog.of`, by the map's version |
 | A kernel's header with more than 82 spaces | `Store`, by its version |

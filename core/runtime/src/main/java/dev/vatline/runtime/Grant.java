@@ -6,6 +6,7 @@ import dev.vatline.values.PlainValues;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
+import dev.vatline.values.service.TimedCall;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Value;
 import java.util.List;
@@ -77,7 +78,10 @@ public record Grant(
         String method = Values.methodOf(message);
         boolean isServing =
                 method.equals(WorkerDesk.EXCHANGE) && names.stream().anyMatch(name -> name.startsWith(SERVE));
-        return matches(methods, method) || isServing || method.equals(LaneName.FLUSH)
+        // The call inside a timed one could be to any method.
+        return (matches(methods, method) && !method.equals(TimedCall.METHOD))
+                        || isServing
+                        || method.equals(LaneName.FLUSH)
                 ? null
                 : "this token may not call " + Values.quote(method);
     }

@@ -61,6 +61,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     record Next(long number, long sinceMillis) {}
 
+    record Expiry(long deadlineMillis, Timer timer) {}
+
     private final Table<Long, Call> calls = table();
 
     /** The call behind each, in its lane. A scan for it would pass over the rows of all that had gone before. */
@@ -89,6 +91,15 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     /** The calls that were given up during such an attempt. Their lanes wait for it. */
     private final Table<Long, Head> lingering = table();
+
+    /** See {@link CallerRounds}. */
+    private final Table<CallerRounds.Place, Boolean> places = table();
+
+    private final Table<String, CallerRounds.Place> placesOfLanes = table();
+    private final Table<String, String> lastServed = table();
+
+    /** The calls that have deadlines of their own. From cluster version 6 on. */
+    private final Table<Long, Expiry> expiries = table();
 
     private final Map<Long, Integer> silentTicks = new TreeMap<>();
     private ServicePolicy policy;
@@ -170,13 +181,45 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     @Override
+    public void acceptUntil(
+            AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis) {
+        long before = lastNumber;
+        acceptFrom(source, lane, key, message, answer);
+        long number = lastNumber;
+        if (number != before && calls.containsKey(number)) {
+            Timer timer = CurrentTurn.get()
+                    .schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
+            expiries.put(number, new Expiry(deadlineMillis, timer));
+        }
+    }
+
+    /** An attempt that is under way may still answer. A call behind others is answered now, and leaves its lane when it is first. */
+    @Override
+    public void expire(long number) {
+        Table<Long, Head> heads = ready.containsKey(number) ? ready : resting;
+        Head head = heads.get(number);
+        Call call = calls.get(number);
+        if (head != null) {
+            remove(heads, number, head);
+            giveUp(number, head);
+        } else if (call != null && !running.containsKey(number)) {
+            // It has been told that it did not run, so no clock may allow an attempt.
+            expiries.put(number, new Expiry(0, Objects.requireNonNull(expiries.get(number)).timer));
+            resolve(call.answer, Unattempted.gaveUp("the call's deadline passed behind others in its lane"));
+        }
+    }
+
+    @Override
     public Service receipt() {
         renew(this);
         return this;
     }
 
     @Override
-    public Promise<Void> flush() {
+    public Promise<Void> flush(String lane, String caller) {
+        if (!caller.isEmpty()) {
+            callerRounds().attribute(lane, caller);
+        }
         return Promise.done();
     }
 
@@ -274,7 +317,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
         // The timer may be from before a change of the policy.
         long dueMillis = restsBegun.getOrDefault(number, 0L) + policy.delayMillisAfter(head.attempts());
-        if (isSpent(head) && !isHeld()) {
+        if (isSpent(number, head) && !isHeld()) {
             resting.remove(number);
             giveUp(number, head);
         } else if (dueMillis > millis()) {
@@ -346,12 +389,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         List<Job> jobs = new ArrayList<>();
         long weight = 0;
         long mostWeight = Math.min(WorkerDesk.BATCH_BYTES, ServiceProgram.mostWeight());
-        for (Table.Row<Long, Head> row : first(ready, most)) {
+        for (Table.Row<Long, Head> row : nextReady(most)) {
             if (weight > 0 && weight + Objects.requireNonNull(calls.get(row.key())).weight > mostWeight) {
                 break;
             }
-            ready.remove(row.key());
-            if (isSpent(row.value())) {
+            remove(ready, row.key(), row.value());
+            callerRounds().noteServed(row.value().lane());
+            if (isSpent(row.key(), row.value())) {
                 giveUp(row.key(), row.value());
                 weight += WorkerDesk.weigh(0, 0);
                 continue;
@@ -378,6 +422,26 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         return jobs;
     }
 
+    /** Calls that became ready before the raise to cluster version 6 have no place, and go first. */
+    private List<Table.Row<Long, Head>> nextReady(int most) {
+        List<Table.Row<Long, Head>> oldest = first(ready, Math.min(most, 1));
+        if (oldest.isEmpty() || !callerRounds().has(oldest.getFirst().value().lane())) {
+            return first(ready, most);
+        }
+        return callerRounds().first(most).stream()
+                .map(number -> new Table.Row<>(number, Objects.requireNonNull(ready.get(number))))
+                .toList();
+    }
+
+    private void remove(Table<Long, Head> heads, long number, Head head) {
+        heads.remove(number);
+        callerRounds().remove(head.lane());
+    }
+
+    private CallerRounds callerRounds() {
+        return new CallerRounds(places, placesOfLanes, lastServed);
+    }
+
     private void take(long worker, Report report) {
         long number = report.number();
         Head held = running.get(number);
@@ -399,7 +463,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         Table<Long, Head> heads = held != null ? running : ready.containsKey(number) ? ready : resting;
         Head head = held != null ? held : heads.get(number);
         if (head != null) {
-            heads.remove(number);
+            remove(heads, number, head);
             runningCalls -= held == null ? 0 : 1;
             answer(number, head, outcomeOf(report));
         }
@@ -475,7 +539,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     private void endAttempt(long number, Head failed, long delayMillis) {
         running.remove(number);
         runningCalls--;
-        if (isSpent(failed)) {
+        if (isSpent(number, failed)) {
             giveUp(number, failed);
         } else {
             resting.put(number, failed);
@@ -492,7 +556,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             if (oldest.isEmpty() || !isOverdue(oldest.getFirst().value())) {
                 return;
             }
-            heads.remove(oldest.getFirst().key());
+            remove(heads, oldest.getFirst().key(), oldest.getFirst().value());
             giveUp(oldest.getFirst().key(), oldest.getFirst().value());
         }
     }
@@ -504,8 +568,13 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                         .isPresent();
     }
 
-    private boolean isSpent(Head head) {
-        return head.attempts() >= policy.attempts().orElse(Integer.MAX_VALUE) || isOverdue(head);
+    private boolean isSpent(long number, Head head) {
+        return head.attempts() >= policy.attempts().orElse(Integer.MAX_VALUE) || isOverdue(head) || hasExpired(number);
+    }
+
+    private boolean hasExpired(long number) {
+        Expiry expiry = expiries.get(number);
+        return expiry != null && now().toEpochMilli() >= expiry.deadlineMillis;
     }
 
     private void giveUp(long number, Head head) {
@@ -534,6 +603,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (traces.containsKey(number)) {
             traces.remove(number);
         }
+        Expiry expiry = expiries.get(number);
+        if (expiry != null) {
+            expiry.timer.cancel();
+            expiries.remove(number);
+        }
         if (!head.trouble().isEmpty()) {
             restsBegun.remove(number);
         }
@@ -550,6 +624,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         Next next = nexts.get(number);
         if (next == null) {
             lastInLane.remove(head.lane());
+            callerRounds().forget(head.lane());
         } else {
             nexts.remove(number);
             makeReady(next.number, Head.of(head.lane(), next.sinceMillis));
@@ -558,6 +633,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     private void makeReady(long number, Head head) {
         ready.put(number, head);
+        if (ServiceProgram.cluster().clusterVersion() >= Versions.V6) {
+            callerRounds().add(number, head.lane());
+        }
         if (freePlaces() > 0) {
             wakeWorkers();
         }

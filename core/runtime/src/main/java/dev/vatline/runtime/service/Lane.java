@@ -12,10 +12,13 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Uuids;
+import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
+import dev.vatline.values.service.TimedCall;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.topic.Subscriber;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
@@ -23,6 +26,8 @@ import java.util.UUID;
 
 /** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
 final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.Forwarder {
+    private static final int MOST_FLUSH_BYTES = 2 << 10;
+
     private final Service service;
     private final String lane;
 
@@ -42,6 +47,27 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
 
     @Override
     public Outcome forward(Value message, TurnScope scope) {
+        if (!Values.methodOf(message).equals(TimedCall.METHOD)) {
+            return forward(message, Act.Await.NEVER, scope);
+        } else if (!scope.delivery().keepsLabels()) {
+            return Unattempted.badDeadline("the service's kernel is not at cluster version 6 yet");
+        }
+        TimedCall timed;
+        Value call;
+        try {
+            timed = TimedCall.in(message, scope);
+            if (timed == null) {
+                return Unattempted.badDeadline("a deadline needs a call");
+            }
+            call = timed.call().unpack(scope);
+            var _ = Values.methodOf(call);
+        } catch (ValueException malformed) {
+            return Unattempted.badDeadline(String.valueOf(malformed.getMessage()));
+        }
+        return forward(call, timed.deadlineMillis(), scope);
+    }
+
+    private Outcome forward(Value message, long deadlineMillis, TurnScope scope) {
         String method = Values.methodOf(message);
         if (method.equals(WorkerDesk.EXCHANGE)) {
             return Unattempted.onlyForWorkers();
@@ -66,14 +92,18 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
             receipt = null;
         }
         if (method.equals(LaneName.FLUSH)) {
-            return Outcomes.of(behindItsCalls().flush(), scope);
+            return Outcomes.of(behindItsCalls().flush(lane, callerIn(message)), scope);
         }
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
         UUID key = id == null ? globalId() : Uuids.keyOf(id);
         Service queue = receipt == null ? service : receipt;
-        queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+        if (deadlineMillis == Act.Await.NEVER) {
+            queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+        } else {
+            queue.acceptUntil(this, lane, key, Packed.of(message, scope), answer.resolver(), deadlineMillis);
+        }
         // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
         if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
             receipts.put("", queue.receipt());
@@ -92,6 +122,15 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         renew(service);
         Service receipt = receipts.get("");
         return receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
+    }
+
+    /** A client names none, and anyone may send anything. A wrong name costs only fairness. */
+    private static String callerIn(Value flush) {
+        try {
+            return flush.sizeBytes() > MOST_FLUSH_BYTES ? "" : Values.firstTextOf(flush);
+        } catch (ValueException _) {
+            return "";
+        }
     }
 
     private boolean isQueueAtHand(TurnScope scope) {

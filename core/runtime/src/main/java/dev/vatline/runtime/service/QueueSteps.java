@@ -5,4 +5,6 @@ interface QueueSteps {
     void tick();
 
     void retry(long number);
+
+    void expire(long number);
 }

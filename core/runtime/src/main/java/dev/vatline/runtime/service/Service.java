@@ -38,11 +38,15 @@ public interface Service extends Remote {
     /** From a {@link Lane}, which a refusal breaks. */
     void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer);
 
+    /** The same, for a call with a deadline. From cluster version 6 on. */
+    void acceptUntil(
+            AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis);
+
     /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
     Service receipt();
 
-    /** From a {@link Lane}, behind the calls that it has passed on. From cluster version 6 on. */
-    Promise<Void> flush();
+    /** From a {@link Lane}, behind the calls that it has passed on. It names the vat that made them, or is empty. From cluster version 6 on. */
+    Promise<Void> flush(String lane, String caller);
 
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);

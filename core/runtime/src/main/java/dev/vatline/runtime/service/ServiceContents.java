@@ -1,6 +1,7 @@
 package dev.vatline.runtime.service;
 
 import dev.vatline.values.service.LaneName;
+import dev.vatline.values.service.TimedCall;
 
 /** Where a service's vat has its callers' calls, for one who reads a backup. All else in that vat is its own bookkeeping. */
 public final class ServiceContents {
@@ -10,12 +11,13 @@ public final class ServiceContents {
     public static boolean isCallers(String className, String method) {
         return className.equals(Lane.class.getSimpleName())
                 && !method.equals(Service.AnyMethod.BREAK)
-                && !method.equals(LaneName.FLUSH);
+                && !method.equals(LaneName.FLUSH)
+                && !method.equals(TimedCall.METHOD);
     }
 
     /** Whether it has a caller's call packed among its arguments. */
     public static boolean carriesCallers(String className, String method) {
-        return isQueue(className) && method.startsWith("accept");
+        return isQueue(className) ? method.startsWith("accept") : method.equals(TimedCall.METHOD);
     }
 
     /** Whether each row of this table has a caller's call packed in it. */

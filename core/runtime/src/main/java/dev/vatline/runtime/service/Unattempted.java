@@ -34,6 +34,10 @@ final class Unattempted {
         return failure("UnknownMethod", "only the cluster itself can send a topic's entries");
     }
 
+    static Outcome.Failure badDeadline(String why) {
+        return failure("MalformedValue", why);
+    }
+
     static Outcome.Failure gaveUp(String why) {
         return failure("ServiceGaveUp", why);
     }

@@ -93,7 +93,9 @@ final class TurnLanes {
 
     private void holdUntilFlushed(long lane) {
         scope.add(new Act.Trail(lane), 0);
-        long answer = scope.call(scope.handle(lane), Values.message(LaneName.FLUSH, List.of(), scope))
+        long answer = scope.call(
+                        scope.handle(lane),
+                        Values.message(LaneName.FLUSH, List.of(scope.delivery().vatName()), scope))
                 .name();
         long[] awaited = {answer};
         Delivery delivery = scope.delivery();

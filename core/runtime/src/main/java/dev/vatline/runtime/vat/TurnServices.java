@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Durable}'s methods do. */
@@ -56,6 +57,22 @@ final class TurnServices extends CurrentTurn {
     @Override
     public Instant now() {
         return Instant.ofEpochMilli(delivery.readTime());
+    }
+
+    @Override
+    public <T extends @Nullable Object> T withDeadline(Instant time, Supplier<T> calls) {
+        if (!delivery.keepsLabels()) {
+            throw new IllegalStateException("a call's deadline needs cluster version 6");
+        }
+        long outerMillis = scope.deadlineMillis;
+        long millis =
+                time.isBefore(Instant.EPOCH) ? 0 : time.isAfter(END_OF_TIME) ? Act.Await.NEVER : time.toEpochMilli();
+        scope.deadlineMillis = Math.min(outerMillis, millis);
+        try {
+            return calls.get();
+        } finally {
+            scope.deadlineMillis = outerMillis;
+        }
     }
 
     @Override

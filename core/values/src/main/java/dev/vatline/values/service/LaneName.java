@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record LaneName(String service, String lane) {
     /**
      * A caller's runtime sends this behind its calls on a lane, and keeps the reference until the answer. That comes once the
-     * service has queued or refused them all, and is a failure if the reference is broken. No Java method has the name. It waits for cluster version 6.
+     * service has queued or refused them all, and is a failure if the reference is broken. A vat passes its name, by which the service shares its attempts. No Java method has the name. It waits for cluster version 6.
      */
     public static final String FLUSH = "service.flush";
 
