@@ -53,9 +53,11 @@ These are simulated ten-hop chains on 15 nodes, running ahead. Times are the med
 | A machine is down: three | 417, 747 | 544, 707 | |
 | Six, as first tried | 420, 591 | 715, 951 | |
 | Six, with **routes through the third region** and a leader from its own | 132, 173 | 662, 756 | |
+| The same without running ahead: three | 833, 882 | 547, 715 | |
+| And six | 836, 879 | 599, 719 | |
 
-**A miss.** With a machine down, a chain between regions is still slower with six than with three. A dead machine is on the route of four times as many hops, and no fourth copy is nearer than the third region.
-That lasts until its replicas are rebuilt. The first trial also had two slow runs in four on three shared cores, which were never explained.
+**A miss.** With a machine down, a chain between regions is still slower with six than with three. A dead machine is on the route of about four times as many hops, and no fourth copy is nearer than the third region.
+Running ahead seems to spread that delay, since a batch is final only once its neighbours' are. That lasts until its replicas are rebuilt. The first trial also had two slow runs in four on three shared cores, which were never explained.
 
 ## The map
 

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
         name = "status",
         description = "Show the nodes, each kernel's leader and tables, and all that is wrong.",
         exitCodeList = {
-            "0:Nothing is wrong. Any one node may be stopped with three replicas, and any two with six.",
+            "0:Nothing is wrong. Three replicas can spare any one node, and six any two.",
             "1:A kernel has no leader, or the cluster cannot be reached.",
             Diagnosis.MISUSED,
             "3:Every kernel is serving, but something needs attention or is still under way."

@@ -7,6 +7,7 @@ import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  *
  * @param loops connections must be accepted on the first
  * @param control a loop that runs no kernel, for the control path
+ * @param logTuning for a replica that is opened while each kernel has so many
  * @param seed must differ at each start
  */
 public record NodeEnvironment(
@@ -21,7 +23,7 @@ public record NodeEnvironment(
         Loop control,
         Dialer dialer,
         Storage storage,
-        LogTuning logTuning,
+        IntFunction<LogTuning> logTuning,
         long seed,
         Supplier<Usage> usage,
         Cpu cpu) {}

@@ -4,6 +4,7 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Workload;
+import dev.vatline.log.LogTuning;
 import dev.vatline.log.Replica;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.admin.ClockReport;
@@ -130,13 +131,14 @@ final class NodeLoop implements PeerRouter.Listener {
             LogTransport transport = peers.transportFor(group, control);
             Replica.Identity identity =
                     new Replica.Identity(group, self.id(), self.metadata().firstMembers(group), seeds.nextLong());
+            LogTuning logTuning =
+                    machine.logTuning().apply(self.metadata().layout().replicas());
             return new ReplicaHost(
                     group,
                     loop,
                     self,
                     host -> {
-                        Replica replica =
-                                Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning());
+                        Replica replica = Replica.open(identity, loop, machine.storage(), transport, host, logTuning);
                         // Replacing a dead keeper takes a commit of the map.
                         replica.wishes().setMayCommitInOneRegion(group == ClusterMetadata.KEEPERS);
                         replica.wishes().setSyncGapNanos(options.syncGapMillis() * 1_000_000);
@@ -144,7 +146,7 @@ final class NodeLoop implements PeerRouter.Listener {
                     },
                     transport,
                     peers,
-                    new RunAhead(group, loop, self, peers, machine.logTuning()),
+                    new RunAhead(group, loop, self, peers, logTuning),
                     leaders,
                     () -> new Recorder(identity.self(), group, loop, meters, tracer),
                     reopen);

@@ -66,15 +66,15 @@ public final class NodeProcess implements AutoCloseable {
         }
         ClusterMetadata founding = config.founding();
         // Any other cluster may be given three while this process runs.
-        int replicas =
-                (config.isDevelopment() ? 1 : Math.max(3, founding.layout().replicas()))
-                        * config.tuning().kernels();
+        int leastReplicas = config.isDevelopment() ? 1 : 3;
         NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
                 network,
                 folder.storage(),
-                LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
+                replicas -> LogTuning.forHeap(
+                        Runtime.getRuntime().maxMemory(),
+                        Math.max(leastReplicas, replicas) * config.tuning().kernels()),
                 new SecureRandom().nextLong(),
                 () -> Usage.ofThisProcess(
                         config.web() == null ? 0 : config.web().listen().port(),

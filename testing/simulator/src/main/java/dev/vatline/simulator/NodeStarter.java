@@ -88,7 +88,7 @@ final class NodeStarter {
                 process.newLoop(),
                 host,
                 disk.storage(),
-                plan.logTuning.apply(host.name()),
+                _ -> plan.logTuning.apply(host.name()),
                 engine.newRandom().nextLong(),
                 () -> Usage.NONE,
                 host.processor());

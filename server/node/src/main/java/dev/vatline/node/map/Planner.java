@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -466,8 +467,8 @@ final class Planner {
                         .toList();
                 yield three.size() < Placement.SPREAD_REGIONS
                         ? List.of()
-                        : Stream.concat(three.stream(), three.stream())
-                                .limit(followers)
+                        : IntStream.range(0, followers)
+                                .mapToObj(step -> three.get(step % three.size()))
                                 .toList();
             }
         };

@@ -361,7 +361,7 @@ final class SavedCluster implements AutoCloseable {
                         process.newLoop(),
                         host,
                         folder.storage(),
-                        LogTuning.TINY,
+                        _ -> LogTuning.TINY,
                         random.nextLong(),
                         () -> Usage.NONE,
                         host.processor()),
