@@ -94,6 +94,40 @@ So it must hear from the west first, which is two crossings, and the call's own 
 `POST /calls` sorts its calls by their keys' shards, and sends each shard up to 64 in one request. Those share the host's two turns, and one lookup for each vat. A single POST is a batch of one, so there is one mechanism.
 The step waits for all of its calls, so a slow one delays the start of its neighbours' lifetimes. Their repeats are answered meanwhile. Separate POSTs are not gathered in this way, since one's slow call would delay another's answer.
 
+## Measured
+
+`bench callers` on nine nodes that shared eight cores of a **busy** machine, one run each. These are the median and the 90th percentile of 18 calls, in ms. The second run's machine was busier, as its plain calls show.
+
+| Way | Far: before | After | Near: before | After | Crossings now, far and near |
+|---|---|---|---|---|---|
+| A Java call | 88, 92 | 95, 105 | 85, 91 | 88, 94 | 2; 2 |
+| `once` | 167, 169 | 171, 175 | 85, 88 | 88, 99 | 4; 2 |
+| A call on a lookup | 167, 175 | 103, 151 | 86, 171 | 91, 174 | 2 or 3; 2 or 4 |
+| A POST with no key | 252, 295 | 172, 176 | 250, 332 | 168, 179 | 4; 4 |
+| A keyed POST | 209, 250 | 190, 214 | 167, 208 | 190, 210 | 2 or 4; 2 or 4 |
+| The same with `--keys-in` | | 184, 193 | | 98, 106 | 4; 2 |
+
+A keyed POST to a near vat gained nothing without `--keys-in`, since its four crossings were already the least. It now has two more turns of the key's host before its answer, and the second reads the time.
+Where a name's shard is in its vat's region, a lookup has no detour. That is so for over half of the benchmark's near vats, which is why their median was already low.
+
+Each change by itself, in crossings of the simulator:
+
+| Change | Way | Before | After |
+|---|---|---|---|
+| Previews pass lookups | A call on a lookup, to a far vat whose name is in its own region or in the third | 4; 4 | 2; 3 |
+| The key's host answers | A keyed POST whose key, name and vat are in one far region | 4, by reading | 2 |
+| Hints | A keyed POST to a near vat, with a near key and a far name | 4, by reading | 2 |
+| Tickets in stock | The redirect | 2 | 0 |
+
+**A single keyed POST costs as much processor time as before**, so the aim of half is missed. `bench calls --kernels 1` on four busy cores, with a profiler, gave 290 µs before and 296 after, in one run each.
+I had expected a fifth less, since the session no longer gets two promises. But the profile is flat: the hosts' turns are 22%, writing rows 9%, and the web port's threads a quarter. In batches of 100 a call cost **110 µs**.
+A fifth of that reads and replaces rows, mostly in vain, since a new key is looked for in three tables. One table for them would need a migration.
+
+## The shards still do not grow
+
+Names and keys stay on the kernels that the cluster was founded with. A holder with `--keys-in` has only its region's share of those, and cannot choose a region that was added later.
+A new holder's grant could list kernels in place of shards, which would spread its keys with no cut-over. `abandon` would then have to give heirs to those kernels too. Names need [the cut-over](directory.md) that is still not built.
+
 ## Changed tests
 
 | Test | Change |
