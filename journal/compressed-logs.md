@@ -16,11 +16,13 @@ Times are one thread's processor time on a busy machine, and each packet was com
 
 An earlier recording, with longer batches, had given 0.59 for LZ4 and 0.45 for zstd.
 
-LZ4 was chosen, because it is enough for the aim and processor time is the scarcer. Its library falls back to Java where its native code cannot be loaded. zstd would save another 85 bytes a call for twice the time, and adds 6 MB to the release.
+LZ4 was chosen, because it is enough for the aim and processor time is the scarcer. Its library unpacks 150 KB of native code into the temporary folder, and falls back to Java if it cannot.
+A node leaves that file behind, and the next start deletes any that are over an hour old. zstd would save another 85 bytes a call for twice the time, and adds 6 MB to the release.
 
 - **Each packet stands alone.** A dictionary that lasts across packets would also remove the released packets, which repeat their batch's outboxes. But a log's packets may be lost, copied or diverted, so every such path would need that state.
 - **A batch is compressed once for both followers.** Their packets differ only in an epoch near the start, so the first 16 bytes stay plain. My first version compared whole packets, which would never have matched.
 - **Only between regions, and from version 6.** The choice is in `Channels.encode`. A compressed packet is read as the same message as a plain one, so nothing above the connection knows of it.
+- **Second copies stay plain.** They are 5% of the bytes while nothing is lost.
 - **Not on disk.** A sync's cost hardly depends on its size.
 
 A packet's length now depends on its contents. Someone who can both watch the network and put text into a kernel's batches could learn from that whether the text also occurs elsewhere in the same batch.

@@ -47,7 +47,8 @@ Thirty nodes crowd one disk, and there a gap made chains **quicker** in two runs
 A `far` hop waits for most of a gap, and not half, since its packet also waits for the neighbours' batches that its own needs.
 
 So the gap follows the disk. It is five times the time by which a usual write exceeds the quickest, and at most 10 ms. My first rule took the whole time of a write, which cost a `far` chain about 40 ms in the simulator on a disk that is merely slow.
-A disk whose times only vary is still taken for a crowded one, and pays that much. A log with under 100 batches a second never waits.
+A disk whose times only vary is still taken for a crowded one, and pays that much. A log never waits for a gap that fewer than two batches would share. Such a gap saves next to nothing, as the row for 4 ms shows.
+The rule for crowded disks was chosen from these fixed gaps, and has not been timed itself.
 
 `sync_gap` sets a least gap, for those who would rather have the cores. It is zero by default, because the time of a `far` chain matters more.
 
@@ -55,6 +56,28 @@ A disk whose times only vary is still taken for a crowded one, and pays that muc
 
 A follower's node usually leads a kernel that its leader's node follows, so entries go both ways on one connection. An acknowledgment from another region now waits up to 4 ms for such a packet, if the connection has just carried one.
 Only a chain's last commit waits for it. With 8 ms, it took nine light nodes from 2,349 writes a second to 1,851, and from 341 ms a second to 330. On wide nodes the gain was about 1%, and on dense ones 2%.
+
+## Dense nodes are short of loop
+
+Without any commit, a dense node's loop would be busy for 55% of the time. So its batches [stretch](stretched-batches.md) to 12 ms, and forcing them closer makes `near` quicker only until the loop has no slack.
+These are two runs. A third was spoiled by the host.
+
+| Dense | Processor time | The loop's | `near` p50, p99 | `far` p50, p99 |
+|---|---|---|---|---|
+| Batches stretch | 823, 811 | 651, 644 | 201, 254; 204, 251 | 251, 326; 254, 307 |
+| Batches 6 ms apart | 941, 935 | 755, 751 | 181, 529; 171, 228 | 284, 638; 251, 649 |
+| The same, with naps of 0.4 ms in place of 1.5 | 969, 955 | 776, 775 | 158, 250; 162, 391 | 234, 516; 229, 701 |
+| Batches 3 ms apart | 1,114, 1,112 | 845, 845 | 165, 230; 155, 229 | 280, 430; 256, 456 |
+| The same, with aligned gaps of 8 ms | 995, 1,030 | 789, 798 | 171, 221; 203, 312 | 326, 412; 398, 644 |
+
+So the cadence stays. Two more things were tried, and neither was kept.
+
+- **Shorter naps.** With batches fixed at 6 ms they took 9 to 50 ms off the medians, so I expected a gain. But the loop is then busier, and batches that may stretch do so further.
+  In one run, naps of 1.5, 0.4 and 0 ms gave `far` medians of 258, 317 and 368, at 793, 869 and 940 ms of processor time.
+- **Followers on loops of their own.** They are a quarter of the loop's work. With three loops a node took 1.2 and 1.4 cores, against 0.95. The host disturbed both runs, and one fell behind altogether.
+  The best spell, with batches 8 ms apart, had `near` at 169 and 283 and `far` at 206 and 357. That is no proof either way, and it moves away from the aim for processor time.
+
+What is left for a dense node is cheaper turns. Each 100 ms that the loop saves in a second pays for about 90 more commits.
 
 ## Not kept, or not built
 

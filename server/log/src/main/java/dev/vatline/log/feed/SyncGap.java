@@ -2,6 +2,7 @@ package dev.vatline.log.feed;
 
 import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogWriter;
+import dev.vatline.log.raft.Timing;
 
 /**
  * Lets a busy leader's batches share their syncs and packets. New entries wait, unwritten and unsent, until a gap has passed
@@ -9,8 +10,8 @@ import dev.vatline.log.file.LogWriter;
  * journal/sharing-syncs.md.
  */
 public final class SyncGap {
-    /** A log with fewer entries than this in a tick has too few to share. */
-    private static final int BUSY_ENTRIES = 10;
+    /** A gap that usually has fewer entries than this would delay them all, and save hardly a sync. */
+    private static final int FEWEST_SHARING = 2;
 
     /** Entries of this size are worth a sync of their own. */
     private static final int MOST_BYTES = 64 << 10;
@@ -34,7 +35,7 @@ public final class SyncGap {
     private long quickestWriteNanos = Long.MAX_VALUE / 2;
     private long crowdedGapNanos;
     private long indexAtTick;
-    private boolean isBusy;
+    private long entriesOfTick;
     private boolean isTimed;
 
     /** @param onEnd runs when entries that were held may leave */
@@ -56,8 +57,10 @@ public final class SyncGap {
             return false;
         }
         long nowNanos = scope.nowNanos();
-        long waitNanos = passedNanos + Math.max(leastNanos, crowdedGapNanos) - nowNanos;
-        if (!isBusy || waitNanos <= 0 || writer.unwrittenBytes() >= MOST_BYTES) {
+        long gapNanos = Math.max(leastNanos, crowdedGapNanos);
+        long waitNanos = passedNanos + gapNanos - nowNanos;
+        boolean isShared = entriesOfTick * gapNanos >= FEWEST_SHARING * Timing.TICK_NANOS;
+        if (!isShared || waitNanos <= 0 || writer.unwrittenBytes() >= MOST_BYTES) {
             passedIndex = lastIndex;
             passedNanos = nowNanos;
             noteWrite(writer.latestWriteNanos());
@@ -79,7 +82,7 @@ public final class SyncGap {
     }
 
     public void tick() {
-        isBusy = writer.log().lastIndex() - indexAtTick >= BUSY_ENTRIES;
+        entriesOfTick = writer.log().lastIndex() - indexAtTick;
         indexAtTick = writer.log().lastIndex();
     }
 

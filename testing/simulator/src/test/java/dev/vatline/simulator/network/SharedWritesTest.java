@@ -160,9 +160,17 @@ class SharedWritesTest {
 
     @Test
     void aDiskWhoseSyncsQueueIsSyncedLessOftenAndOneThatIsAlwaysSlowIsNot() {
-        Loaded crowded = new Loaded(World.plan().syncTimes(QUICK_SYNC, Duration.ofMillis(4)), 0, 200);
-        Loaded slow = new Loaded(World.plan().syncTimes(Duration.ofMillis(2), Duration.ofNanos(2_200_000)), 0, 200);
+        Loaded crowded = new Loaded(World.plan().syncTimes(QUICK_SYNC, Duration.ofMillis(5)), 0, 300);
+        Loaded slow = new Loaded(World.plan().syncTimes(Duration.ofMillis(2), Duration.ofNanos(2_200_000)), 0, 300);
         assertThat(crowded.syncs).isLessThan(slow.syncs * 3 / 4);
+    }
+
+    @Test
+    void aGapThatFewBatchesWouldShareIsNotWaitedFor() {
+        Loaded eager = new Loaded(0, 50);
+        Loaded sharing = new Loaded(8, 50);
+
+        assertThat(meanMillis(sharing.farNanos)).isCloseTo(meanMillis(eager.farNanos), within(3.0));
     }
 
     @Test
