@@ -2,8 +2,11 @@ package dev.vatline.node.ahead;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.ArrayList;
+import dev.vatline.node.ahead.Fates.KernelTerm;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The undecided batches that a leader's work depends on, however indirectly. Its early packets list them. If it is then
@@ -16,8 +19,8 @@ final class Causes {
     private final Fates fates;
     private final long term;
 
-    /** The last for each kernel and term. */
-    private final List<Cause> causes = new ArrayList<>(0);
+    /** The last for each kernel and term. Under load they are of every kernel in the region. */
+    private final Map<KernelTerm, Cause> causes = new LinkedHashMap<>();
 
     Causes(Fates fates, long term) {
         this.fates = fates;
@@ -34,12 +37,12 @@ final class Causes {
 
     /** A batch of this very term is left out, since the later ones follow it anyway. */
     void add(BatchId batch, long ownBatch) {
-        if ((batch.kernel() == fates.kernel && batch.term() == term) || fates.isFinal(batch)) {
-            return;
-        }
-        causes.removeIf(cause -> isOfSameTerm(cause.batch, batch) && cause.batch.number() < batch.number());
-        if (causes.stream().noneMatch(cause -> isOfSameTerm(cause.batch, batch))) {
-            causes.add(new Cause(batch, ownBatch));
+        KernelTerm key = new KernelTerm(batch.kernel(), batch.term());
+        Cause known = causes.get(key);
+        if ((known == null || known.batch.number() < batch.number())
+                && !(batch.kernel() == fates.kernel && batch.term() == term)
+                && !fates.isFinal(batch)) {
+            causes.put(key, new Cause(batch, ownBatch));
         }
     }
 
@@ -48,21 +51,17 @@ final class Causes {
         if (causes.isEmpty()) {
             return List.of();
         }
-        causes.removeIf(cause -> cause.ownBatch <= ownFinalThrough || fates.isFinal(cause.batch));
-        return causes.stream().map(Cause::batch).toList();
+        causes.values().removeIf(cause -> cause.ownBatch <= ownFinalThrough || fates.isFinal(cause.batch));
+        return causes.values().stream().map(Cause::batch).toList();
     }
 
     /** Those of a kernel's earlier terms. Busy kernels would hand them to each other for ever, unless someone asked. */
     List<BatchId> superseded() {
-        return causes.stream()
+        Map<Integer, Long> lastTerms = new HashMap<>();
+        causes.keySet().forEach(key -> lastTerms.merge(key.kernel(), key.term(), Math::max));
+        return causes.values().stream()
                 .map(Cause::batch)
-                .filter(old -> !fates.isFinal(old))
-                .filter(old -> causes.stream()
-                        .anyMatch(other -> other.batch.kernel() == old.kernel() && other.batch.term() > old.term()))
+                .filter(old -> old.term() < lastTerms.getOrDefault(old.kernel(), 0L) && !fates.isFinal(old))
                 .toList();
-    }
-
-    private static boolean isOfSameTerm(BatchId one, BatchId other) {
-        return one.kernel() == other.kernel() && one.term() == other.term();
     }
 }

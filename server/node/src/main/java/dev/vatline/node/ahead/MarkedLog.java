@@ -6,6 +6,9 @@ import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.TentativeBatches;
 import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** From version 6, a batch that may die is {@linkplain TentativeBatches tentative}. See journal/final-marks.md. */
@@ -13,6 +16,9 @@ final class MarkedLog implements BatchLog {
     private final Leadership log;
     private final TentativeBatches tentative;
     private final ArrayDeque<Long> undecidedNumbers = new ArrayDeque<>();
+
+    /** Those of the last tentative batch. */
+    private Set<BatchId> loggedCauses = Set.of();
 
     /** How many batches are settled, and have no mark yet. */
     private int settled;
@@ -78,12 +84,17 @@ final class MarkedLog implements BatchLog {
         }
     }
 
-    private static byte[] write(UndecidedBatch batch) {
+    /** It leaves out the causes that an earlier batch had, since a leader decides that batch first. */
+    private byte[] write(UndecidedBatch batch) {
+        List<BatchId> newCauses = batch.causes().stream()
+                .filter(cause -> !loggedCauses.contains(cause))
+                .toList();
+        loggedCauses = new HashSet<>(batch.causes());
         return new Encoder()
                 .number(batch.term())
                 .number(batch.number())
                 .list(batch.needs(), BatchId::write)
-                .list(batch.causes(), BatchId::write)
+                .list(newCauses, BatchId::write)
                 .number(batch.lastEarly())
                 .flag(batch.isFlagUp())
                 .finish();
