@@ -85,6 +85,7 @@ public final class TakeBackRun {
                 .seed(seed)
                 .programs(Stamper.class.getClassLoader())
                 .nodesPerRegion(dice.nextInt(4) == 0 ? 3 : 2)
+                .replicas(!beginsOld && seed % 16 == 0 ? 6 : 3)
                 .spreadReplicas()
                 .logTuning(LogTuning.TINY)
                 .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))

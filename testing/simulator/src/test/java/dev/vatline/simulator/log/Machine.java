@@ -10,6 +10,7 @@ import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.View;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;
@@ -17,7 +18,9 @@ import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** One simulated machine, with a replica that writes to the ledger when it leads. */
@@ -29,6 +32,7 @@ final class Machine implements Replica.Listener {
     Replica replica;
     Leadership leadership;
     int waiting;
+    final Map<Long, View> cuts = new HashMap<>();
 
     /** Its own copy of the map, if there are {@link Keepers}. Otherwise it has the latest. */
     Keepers.Seat seat;
@@ -202,6 +206,11 @@ final class Machine implements Replica.Listener {
     @Override
     public void release(int leader, byte[] packet) {
         group.ledger.releaseElsewhere(ByteBuffer.wrap(packet).getInt());
+    }
+
+    @Override
+    public void cut(long cut, View rows) {
+        cuts.put(cut, rows);
     }
 
     @Override

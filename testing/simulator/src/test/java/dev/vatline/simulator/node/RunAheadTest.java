@@ -10,6 +10,7 @@ import dev.vatline.api.Table;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
@@ -23,11 +24,13 @@ import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.ahead.AheadRows;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -51,6 +54,10 @@ class RunAheadTest {
         Promise<Integer> fill(int rows, String letter);
 
         Promise<Integer> haveFilled(Station other, int rows, String letter);
+
+        Promise<Integer> write(int characters);
+
+        Promise<Integer> haveWritten(Station other, int characters);
 
         Promise<Integer> visits();
     }
@@ -79,6 +86,17 @@ class RunAheadTest {
         @Override
         public Promise<Integer> haveFilled(Station other, int rows, String letter) {
             return other.fill(rows, letter);
+        }
+
+        @Override
+        public Promise<Integer> write(int characters) {
+            store.put(++visits, "x".repeat(characters));
+            return Promise.of(visits);
+        }
+
+        @Override
+        public Promise<Integer> haveWritten(Station other, int characters) {
+            return other.write(characters);
         }
 
         @Override
@@ -203,6 +221,23 @@ class RunAheadTest {
     }
 
     @Test
+    void anIdleKernelLogsThatItsLastBatchIsFinal() {
+        warm();
+        warm();
+        List<PeerMessage> inquiries = new ArrayList<>();
+        world.network().tap((_, _, packet) -> {
+            if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.Inquiry inquiry) {
+                inquiries.add(inquiry);
+            }
+        });
+
+        world.leaderOf(4).crash();
+
+        assertThat(client.await(west.get(1).visits())).isEqualTo(2);
+        assertThat(inquiries).isEmpty();
+    }
+
+    @Test
     void aClientIsNotShownAnOutcomeThatMayBeLost() {
         Station east = create(client, 1);
         client.await(east.visits());
@@ -227,6 +262,27 @@ class RunAheadTest {
 
         assertThat(client.await(west.getFirst().haveFilled(west.get(1), 8, "c")))
                 .isEqualTo(3);
+    }
+
+    @Test
+    void aKernelWhoseStoreFillsWithUndecidedBatchesGoesOn() {
+        World small = World.plan()
+                .spreadReplicas()
+                .clusterVersion(clusterVersion())
+                .logTuning(LogTuning.TINY)
+                .tuning(Tuning.DEFAULT.withRunningAhead(true))
+                .start();
+        Client caller = small.client("east");
+        Station sender = create(caller, 3);
+        Station filled = create(caller, 4);
+        caller.await(sender.visit(List.of(filled)));
+        small.settle();
+
+        var _ = sender.haveWritten(filled, 15_000);
+        small.run(Duration.ofMillis(20));
+        caller.await(sender.haveWritten(filled, 20_000));
+
+        assertThat(caller.await(filled.visits())).isEqualTo(3);
     }
 
     @Test
