@@ -61,6 +61,6 @@ sealed interface BatchLog permits MarkedLog, UndoLog {
     /** Settles every batch so far, and logs that with no commit, if the log's checkpoints wait to hear of it. */
     default void markNow() {}
 
-    /** @param batch null if the present batch cannot die, or has no rows */
+    /** Commits the present batch. It is given as null if it cannot die, or has no rows. */
     void commit(@Nullable UndecidedBatch batch, boolean confirms, Runnable then);
 }
