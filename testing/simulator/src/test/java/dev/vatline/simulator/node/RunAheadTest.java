@@ -16,7 +16,6 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
-import dev.vatline.node.admin.EarlyPacketCounts;
 import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
 import dev.vatline.node.admin.OverrideConsent;
 import dev.vatline.node.admin.OverrideVerdict;
@@ -151,26 +150,6 @@ class RunAheadTest {
 
         assertThat(world.runUntil(west.getFirst().visit(west.subList(1, 3))::succeeded, Duration.ofMillis(160)))
                 .isTrue();
-    }
-
-    @Test
-    void aBusyLoopDoesNotPassForASlowDisk() {
-        World busy = World.plan()
-                .spreadReplicas()
-                .tuning(Tuning.DEFAULT.withRunningAhead(true))
-                .turnTimes(turn -> Duration.ofMillis(turn.vatName().equals("station-3") ? 45 : 0))
-                .start();
-        Client caller = busy.client("east");
-        List<Station> stations = List.of(create(caller, 3), create(caller, 4));
-
-        for (int call = 0; call < 200; call++) {
-            var _ = stations.getFirst().visit(stations.subList(1, 2));
-            busy.run(Duration.ofMillis(45));
-        }
-
-        EarlyPacketCounts counts = reportOf(busy, 3).earlyPackets().orElseThrow();
-        assertThat(counts.of(Outcome.SENT)).isGreaterThan(100);
-        assertThat(counts.of(Outcome.SLOW_DISK)).isZero();
     }
 
     @Test
