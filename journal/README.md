@@ -82,6 +82,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Running ahead and the map](running-ahead-and-the-map.md) | Why a kernel that ran ahead must wait for the map, and why that is off by default |
 | [Making running ahead pay](running-ahead-that-pays.md) | What it gains and costs, and when it stops |
 | [Running ahead under load](running-ahead-under-load.md) | Two limits that met, and a busy loop that passed for a slow disk |
+| [Running ahead at scale](running-ahead-at-scale.md) | What 200 kernels in a region wait for, and what grew with the square |
 | [Final marks](final-marks.md) | Taking a stored batch back with no undo rows |
 | [Previewing references](previewing-references.md) | Showing a reference before its commit, and why a keyed result must wait |
 

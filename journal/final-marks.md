@@ -14,7 +14,7 @@ from 22 to 67 KiB, and were 850 of the 1,630 bytes that a call sent between regi
 
 ## The rules
 
-A batch is **tentative** exactly where it had an undo row. Its entry has a note, which is that row without the old values, and a **final mark**: the index up to which tentative batches are final.
+A batch is **tentative** exactly where it had an undo row. Its entry has a note, which is that row without the old values [or the causes that earlier notes had](running-ahead-at-scale.md), and a **final mark**: the index up to which tentative batches are final.
 A **decision** is an entry with only a mark, and makes every other undecided batch void. Fates, notices and early packets are unchanged.
 
 - A follower, a restart and an offline reader all go through `FinalBatches`, which gives out a batch once no undecided one is before it. It knows nothing of fates.
@@ -41,6 +41,10 @@ Every replica's rows at an index are the batches up to there that no committed d
 **Two waits nearly met.** A full store holds back the callback of the last batch, and lets the kernel seal no more. But its checkpoint now waits for a mark, which needs that callback and came with a seal.
 So the callback is not held while a batch is unmarked, and a backlogged leader logs its decision without the kernel.
 
+## A takeover
+
+Keeping 20 batches of 22 KiB, which is 180 ms of a dense kernel's log, took 4 to 13 ms of processor time. Keeping a full backlog of 8 MiB took 61 ms. A void costs nothing, and a new leader asks as many questions as before.
+
 ## Do the runs notice?
 
 `vatline sim ahead` makes runs of a few simulated seconds on six or nine nodes. A leader loses batches that its neighbours have stored work on, and other faults follow. About 45% of the runs log a void, 15% send a snapshot and 20% raise the version.
@@ -54,6 +58,9 @@ The log's storm has a second form too, whose leaders write tentative batches aga
 | A leader's checkpoint waits for a committed mark | 4 |
 | A new leader counts the early batches that its rows lack | 7 |
 | Version 5 logs no new kind of entry | 2 |
+| A backlogged leader logs its decision | **None of 400**, since few runs fill a store. It has a named test. |
+
+On six real processes under `spread`, 0.5.0's `chaos` made 55,569 calls with no violation. Meanwhile each node was restarted on this release, one went back and forth, the version was raised, and a region was killed. A node of 0.5.0 then refused its folder.
 
 ## Changed tests
 

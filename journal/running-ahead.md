@@ -129,4 +129,4 @@ election, and the others were not traced. Thirteen more such faults on a quieter
 - **An abandoned kernel's last batches count as final**, since nobody can say, and they may have been acted on. They are undone only if [a survivor's batch that caused them is dead](bugs/effect-outlived-its-cause.md).
   They are also undone if [a later leader of that kernel told the map](bugs/taken-back-batch-of-an-abandoned-kernel.md) that it had taken them back. An override that loses commits can undo what neighbours had made final.
 - A program's log can show lines from a turn that was undone, as it can after any change of leader.
-- It has not run with hundreds of kernels in a region, where more of them can be the slowest.
+- With [hundreds of kernels in a region](running-ahead-at-scale.md), any node's pause holds up every hop into it.
