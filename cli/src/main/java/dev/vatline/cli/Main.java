@@ -21,6 +21,7 @@ import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.QuotaCommand;
 import dev.vatline.cli.admin.ReplicasCommand;
 import dev.vatline.cli.admin.RestoreCommand;
+import dev.vatline.cli.admin.RetentionCommand;
 import dev.vatline.cli.admin.RetireCommand;
 import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
@@ -34,6 +35,7 @@ import dev.vatline.cli.demo.DemoCommand;
 import dev.vatline.cli.programs.CallCommand;
 import dev.vatline.cli.programs.DeployCommand;
 import dev.vatline.cli.programs.EnvCommand;
+import dev.vatline.cli.programs.HistoryCommand;
 import dev.vatline.cli.programs.NewCommand;
 import dev.vatline.cli.programs.ProgramsCommand;
 import dev.vatline.cli.programs.RollbackCommand;
@@ -76,6 +78,7 @@ public final class Main {
             VatsCommand.class,
             ServicesCommand.class,
             TopicsCommand.class,
+            HistoryCommand.class,
             CallCommand.class,
             EnvCommand.class,
             NodeCommand.class,
@@ -97,6 +100,7 @@ public final class Main {
             ClusterVersionCommand.class,
             QuotaCommand.class,
             CallersCommand.class,
+            RetentionCommand.class,
             OverrideCommand.class,
             AbandonCommand.class,
             TokenCommand.class,

@@ -77,7 +77,7 @@ public final class TokenCommand {
                 paramLabel = "ROLE",
                 split = ",",
                 description =
-                        "observe (status and diagnosis), operate (also nodes, moves, parked turns and backups), deploy (programs and new vats) or administer.")
+                        "observe (status and diagnosis), operate (also nodes, moves, parked turns and backups), deploy (programs and new vats), history (recorded turns) or administer.")
         private List<Role> roles = new ArrayList<>();
 
         Grant of(String holder, List<String> usualNames, List<String> usualMethods) {

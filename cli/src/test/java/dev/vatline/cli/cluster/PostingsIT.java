@@ -119,6 +119,11 @@ class PostingsIT extends OnThreeNodes {
     }
 
     private void startWriter(LocalCluster cluster, Postgres postgres) throws IOException {
+        writers.add(start("PostingWriter", "hub", cluster, postgres));
+    }
+
+    /** Starts one of the example's writers. */
+    static Process start(String className, String source, LocalCluster cluster, Postgres postgres) throws IOException {
         ClientOptions options = cluster.operatorOptions();
         ProcessBuilder writer = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -126,8 +131,8 @@ class PostingsIT extends OnThreeNodes {
                         "-XX:TieredStopAtLevel=1",
                         "-cp",
                         PaymentsIT.JAR + File.pathSeparator + System.getProperty("java.class.path"),
-                        "dev.vatline.examples.payments.PostingWriter",
-                        "hub",
+                        "dev.vatline.examples.payments." + className,
+                        source,
                         postgres.url())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);
@@ -139,6 +144,6 @@ class PostingsIT extends OnThreeNodes {
                         String.valueOf(options.authority()),
                         "VATLINE_TOKEN",
                         options.token()));
-        writers.add(writer.start());
+        return writer.start();
     }
 }

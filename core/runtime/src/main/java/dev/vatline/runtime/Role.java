@@ -11,7 +11,9 @@ public enum Role {
     /** Change programs, and create vats. */
     DEPLOY,
     /** Anything, including tokens, and what destroys vats. */
-    ADMINISTER;
+    ADMINISTER,
+    /** Read the recorded turns, with their arguments. From cluster version 6 on. */
+    HISTORY;
 
     @Override
     public String toString() {

@@ -88,6 +88,11 @@ public interface Topology {
     /** Asks, without waiting, for every holder to be among the {@link #callers} if none is. */
     default void askForCallers() {}
 
+    /** How long a recorded turn is kept. */
+    default long historyMillis() {
+        return Long.MAX_VALUE;
+    }
+
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {
         record Fixed(int shards, List<String> regions) implements Topology {}

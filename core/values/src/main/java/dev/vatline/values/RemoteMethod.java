@@ -24,6 +24,7 @@ public final class RemoteMethod {
     private final boolean takesPlainData;
 
     private final Invoker invoker;
+    private final @Nullable RecordedMethod recorded;
 
     RemoteMethod(Executable executable, Map<Type, Shape> bindings) {
         this.executable = executable;
@@ -36,6 +37,7 @@ public final class RemoteMethod {
                 parameters.add(Shapes.of(parameter, bindings));
             }
             result = executable instanceof Method method ? resultOf(method, bindings) : null;
+            recorded = RecordedMethod.of(executable);
         } catch (ValueException error) {
             throw error.in(label);
         }
@@ -50,6 +52,10 @@ public final class RemoteMethod {
 
     public static RemoteMethod of(Constructor<?> constructor) {
         return new RemoteMethod(constructor, Map.of());
+    }
+
+    public @Nullable RecordedMethod recorded() {
+        return recorded;
     }
 
     /** The name in messages. */

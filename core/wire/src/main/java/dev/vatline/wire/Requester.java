@@ -5,37 +5,85 @@ import dev.vatline.base.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client's request that a call or a step stems from. Only a session's kernel makes one, and no client's packet has a place for it.
- * It is saved from cluster version 6 on.
+ * The client's request that a call or a step stems from. Only a session's kernel gives one a holder, and no client's packet has a place
+ * for it. It is saved from cluster version 6 on.
  *
+ * @param holder empty if that is not known, and there is only a story
  * @param isDirect false once a program has made a call of its own
  */
-public record Requester(String holder, @Nullable String key, boolean isDirect) {
+public record Requester(
+        String holder,
+        @Nullable String key,
+        boolean isDirect,
+        @Nullable Story story) {
+    public static final Requester UNKNOWN = new Requester("", null, false, null);
+
     private static final int HAS_KEY = 1;
     private static final int IS_DIRECT = 2;
+    private static final int HAS_STORY = 4;
+
+    /**
+     * The key under which a turn is recorded.
+     *
+     * @param depth how many turns have led to it from the recorded method's
+     */
+    public record Story(String key, int depth) {
+        /** A timer that sets itself again would be recorded for ever. */
+        public static final int MOST_DEPTH = 1000;
+
+        private static final int KEY_CHARS = 200;
+
+        public static Story startedAs(String key) {
+            return new Story(shorten(key), 0);
+        }
+
+        /** The part of a key that counts. */
+        public static String shorten(String key) {
+            return key.codePointCount(0, key.length()) <= KEY_CHARS
+                    ? key
+                    : key.substring(0, key.offsetByCodePoints(0, KEY_CHARS));
+        }
+    }
 
     public Requester withKey(String other) {
-        return new Requester(holder, other, isDirect);
+        return new Requester(holder, other, isDirect, story);
+    }
+
+    public Requester in(@Nullable Story other) {
+        return new Requester(holder, key, isDirect, other);
     }
 
     public Requester indirect() {
-        return isDirect ? new Requester(holder, key, false) : this;
+        return isDirect ? new Requester(holder, key, false, story) : this;
+    }
+
+    /** For a turn that follows from this one's. */
+    public Requester onward() {
+        return story == null ? this : in(story.depth < Story.MOST_DEPTH ? new Story(story.key, story.depth + 1) : null);
     }
 
     /** About how much room it takes. */
     public int length() {
-        return holder.length() + (key == null ? 0 : key.length());
+        return holder.length() + (key == null ? 0 : key.length()) + (story == null ? 0 : story.key.length());
     }
 
     public void write(Encoder out) {
-        out.tag((key == null ? 0 : HAS_KEY) | (isDirect ? IS_DIRECT : 0)).text(holder);
+        out.tag((key == null ? 0 : HAS_KEY) | (isDirect ? IS_DIRECT : 0) | (story == null ? 0 : HAS_STORY))
+                .text(holder);
         if (key != null) {
             out.text(key);
+        }
+        if (story != null) {
+            out.text(story.key).number(story.depth);
         }
     }
 
     public static Requester read(Decoder in) {
-        int parts = in.below(2 * IS_DIRECT);
-        return new Requester(in.text(), (parts & HAS_KEY) == 0 ? null : in.text(), (parts & IS_DIRECT) != 0);
+        int parts = in.below(2 * HAS_STORY);
+        return new Requester(
+                in.text(),
+                (parts & HAS_KEY) == 0 ? null : in.text(),
+                (parts & IS_DIRECT) != 0,
+                (parts & HAS_STORY) == 0 ? null : new Story(in.text(), in.count()));
     }
 }

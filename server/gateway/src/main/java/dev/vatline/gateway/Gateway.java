@@ -8,6 +8,7 @@ import dev.vatline.gateway.console.Monitoring;
 import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.session.UnsentAnswers;
 import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.topic.StoryPage;
 import dev.vatline.gateway.topic.TopicPoll;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.gateway.web.WebServer;
@@ -24,6 +25,7 @@ public final class Gateway extends WebServer {
         PlainCall.addRoutes(routes, sessions);
         TopicPoll.addRoutes(routes, sessions);
         CallBatch.addRoutes(routes, sessions);
+        StoryPage.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);
         Console.addRoutes(routes, site.node());
     }

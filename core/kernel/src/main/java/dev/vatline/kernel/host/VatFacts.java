@@ -18,6 +18,7 @@ import dev.vatline.kernel.session.Sessions;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.topic.Topics;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Failures;
 import dev.vatline.kernel.vat.ImpliedEntries;
@@ -70,11 +71,11 @@ record VatFacts(
             }
             case SESSIONS -> List.of(attendance(Session.read(in)));
             case STATES -> List.of(new Fact.Saved(key.minor(), new byte[0], Excerpt.of(Value.read(in), valueBytes)));
-            case OBJECT_ROWS ->
-                List.of(new Fact.Saved(
-                        key.major(),
-                        Arrays.copyOfRange(bytes, Long.BYTES, bytes.length),
-                        Excerpt.of(Value.read(in), valueBytes)));
+            case OBJECT_ROWS -> {
+                byte[] own = Arrays.copyOfRange(bytes, Long.BYTES, bytes.length);
+                int shownBytes = Topics.isOfHistory(key.major(), own) ? 0 : valueBytes;
+                yield List.of(new Fact.Saved(key.major(), own, Excerpt.of(Value.read(in), shownBytes)));
+            }
             case CONTINUATIONS -> {
                 Continuation step = Continuation.read(in);
                 yield List.of(new Fact.Continuing(

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Who sends: one turn of a vat, or one request of a client. */
@@ -18,6 +19,9 @@ public final class Actor {
     /** Null in nearly every turn. */
     @Nullable
     Trails trails;
+
+    /** Of the jar that runs its turn, if one does. */
+    public String digest = "";
 
     private boolean isService;
     private boolean wasRefused;
@@ -62,6 +66,20 @@ public final class Actor {
         return requester;
     }
 
+    /** Puts the turn in a story. With no key it stays in its own, or else begins that of its request or its vat. */
+    public void record(@Nullable String key, String vatName) {
+        Requester known = Objects.requireNonNullElse(requester, Requester.UNKNOWN);
+        if (key != null || known.story() == null) {
+            requester = known.in(
+                    Requester.Story.startedAs(key != null ? key : Objects.requireNonNullElse(known.key(), vatName)));
+        }
+    }
+
+    /** A host's turns only pass a story on. */
+    public boolean isRecorded() {
+        return requester != null && requester.story() != null && !Names.isHost(object);
+    }
+
     public void useKey(String key) {
         requester = requester == null ? null : requester.withKey(key);
     }
@@ -72,12 +90,14 @@ public final class Actor {
         if (requester == null || isService) {
             return null;
         }
-        return isClient() || Names.isHost(object) ? requester : requester.indirect();
+        return isClient() || Names.isHost(object)
+                ? requester.onward()
+                : requester.indirect().onward();
     }
 
     /** A host's timers call no program, and some last for days. */
     public @Nullable Requester requesterOfStep(boolean isTimer) {
-        return isService || (isTimer && Names.isHost(object)) ? null : requester;
+        return requester == null || isService || (isTimer && Names.isHost(object)) ? null : requester.onward();
     }
 
     /** Gathers what it sends on crowded connections. */

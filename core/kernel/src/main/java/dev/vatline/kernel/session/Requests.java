@@ -129,7 +129,7 @@ public final class Requests {
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
         if (surroundings.carriesCaller(principal.name())) {
-            actor.askedBy(new Requester(principal.name(), once == null ? null : once.key(), true));
+            actor.askedBy(new Requester(principal.name(), once == null ? null : once.key(), true, null));
         }
         Outcome.Failure breach = Rules.check(caps, actor, rights, request.acts(), Outcome.Data.NOTHING);
         if (breach == null) {

@@ -140,6 +140,10 @@ record TopicRows(ObjectStore heap, long systemVat) {
         return byTopic;
     }
 
+    static byte[] startOfEntries(String topic) {
+        return key(ENTRY, topic);
+    }
+
     private static Head readHead(Decoder in) {
         return new Head(in.number(), in.number(), in.number());
     }

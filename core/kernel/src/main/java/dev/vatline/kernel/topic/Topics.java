@@ -9,14 +9,19 @@ import dev.vatline.kernel.topic.TopicRows.Head;
 import dev.vatline.kernel.topic.TopicRows.Pointer;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Surroundings;
+import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.vat.ObjectStore;
+import dev.vatline.kernel.vat.Vat;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.ReadPosition;
 import dev.vatline.wire.TopicEntry;
+import dev.vatline.wire.TurnNote;
 import dev.vatline.wire.Value;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +41,9 @@ public final class Topics implements TopicReader {
     private static final int STEP_ENTRIES = 2000;
 
     private static final int STEP_BYTES = 256 << 10;
+
+    private static final byte[] HISTORY_TABLE = TurnNote.TABLE.getBytes(StandardCharsets.UTF_8);
+    private static final byte[] HISTORY_ENTRIES = TopicRows.startOfEntries(TurnNote.TOPIC);
 
     private final Store store;
     private final Vats vats;
@@ -84,6 +92,37 @@ public final class Topics implements TopicReader {
         rows.put(vat, topic, new TopicEntry("", head.next(), id, timeMillis, actor.requester(), item));
         rows.put(vat, topic, new Head(head.first(), head.next() + 1, head.since()));
         append(topic, log, new Pointer(log.end(), 1, vat, head.next(), timeMillis));
+    }
+
+    /** Leaves a note of a turn that is in a story, even if it failed. No quota refuses that. */
+    public void record(Vat vat, Actor actor, boolean isStep, Value message, Turn turn) {
+        if (actor.isRecorded()) {
+            emit(
+                    actor,
+                    TurnNote.TOPIC,
+                    TurnNote.of(vat.program, actor.digest, isStep, message, outcomeOf(turn))
+                            .encode());
+        }
+    }
+
+    /** Whether a row has recorded turns, which take a right of their own to read. */
+    public static boolean isOfHistory(long owner, byte[] key) {
+        byte[] start = Names.isHost(owner) ? HISTORY_TABLE : HISTORY_ENTRIES;
+        return (Names.kind(owner) == Names.Kind.RECORD || Names.isHost(owner))
+                && Arrays.equals(key, 0, Math.min(key.length, start.length), start, 0, start.length);
+    }
+
+    /** A step that has a result gives it to a resolver, or leaves that to a later step. */
+    private static Outcome outcomeOf(Turn turn) {
+        if (turn.resolver() == Names.NONE || turn.outcome() instanceof Outcome.Failure) {
+            return turn.outcome();
+        }
+        for (Act act : turn.acts()) {
+            if (act instanceof Act.Resolve resolve && resolve.resolver() == turn.resolver()) {
+                return resolve.outcome();
+            }
+        }
+        return new Outcome.Reference(Names.beside(turn.resolver(), -1, Names.Kind.PROMISE));
     }
 
     /** Offers all that a vat has brought. Some subscribers may have had it, but none has had a later entry without it. */

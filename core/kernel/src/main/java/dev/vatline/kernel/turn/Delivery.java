@@ -56,6 +56,12 @@ public interface Delivery {
         return null;
     }
 
+    /** Has this turn recorded, and all that follows from it. With no key, the kernel chooses one. From cluster version 6 on. */
+    default void record(@Nullable String key) {}
+
+    /** Says which jar runs the turn, in case it is recorded. */
+    default void noteJar(String digest) {}
+
     /** The trace that the turn is in, if any. */
     default @Nullable Trace trace() {
         return null;

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -18,6 +19,8 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ProgramVersion;
+import dev.vatline.values.topic.Batch;
+import dev.vatline.values.topic.Story;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -283,5 +286,12 @@ interface Calls {
         void offerEntries(String topic);
 
         Promise<Void> setSubscribers(String topic, Set<String> subscribers);
+    }
+
+    /** At the shard of a story's key, from cluster version 6. */
+    interface OfHistoryIndex {
+        Promise<Void> keepTurns(Batch batch);
+
+        Promise<Story> readStory(String key, Optional<Cursor> rest);
     }
 }

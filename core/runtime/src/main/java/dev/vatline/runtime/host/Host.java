@@ -27,6 +27,7 @@ interface Host
                 Calls.OfCallerSwitch,
                 Calls.OfSubscriptions,
                 Calls.OfTopicFeeder,
+                Calls.OfHistoryIndex,
                 Calls.OfRegistry,
                 Calls.OfStoredVersions,
                 Calls.OfRelisting {}

@@ -23,6 +23,7 @@ interface HostSteps
                 Steps.OfCallerSwitch,
                 Steps.OfSubscriptions,
                 Steps.OfTopicFeeder,
+                Steps.OfHistoryIndex,
                 Steps.OfRegistry,
                 Steps.OfStoredVersions,
                 Steps.OfRelisting {}

@@ -281,6 +281,7 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     private TurnRunner runner(Delivery delivery, Installed program, String digest) {
+        delivery.noteJar(digest);
         Installation installation = program.installation();
         Version version = program.versions().get(digest);
         if (version == null) {

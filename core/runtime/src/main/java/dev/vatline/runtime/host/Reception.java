@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -24,7 +25,9 @@ import dev.vatline.values.directory.ShownNames;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
+import dev.vatline.values.topic.Story;
 import dev.vatline.values.topic.TopicNames;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.List;
@@ -141,6 +144,14 @@ record Reception(
         require(Role.OBSERVE, "list subscribers");
         requireVersionSix("topics");
         return Promise.of(hosts.askEveryShard(Host::listSubscriptionsOfShard));
+    }
+
+    @Override
+    public Promise<Story> history(String key, Optional<Cursor> rest) {
+        require(Role.HISTORY, "read histories");
+        requireVersionSix("histories");
+        String counted = Requester.Story.shorten(key);
+        return hosts.shardOf(counted).readStory(counted, rest);
     }
 
     private void requireVersionSix(String feature) {

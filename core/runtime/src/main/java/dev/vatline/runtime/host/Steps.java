@@ -217,4 +217,8 @@ interface Steps {
 
         void batchRested(TopicFeeder.Sent sent);
     }
+
+    interface OfHistoryIndex {
+        void sweepTurns();
+    }
 }

@@ -11,6 +11,8 @@ import dev.vatline.values.topic.Batch;
 import dev.vatline.values.topic.Subscriber;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.ReadPosition;
+import dev.vatline.wire.TopicEntry;
+import dev.vatline.wire.TurnNote;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +39,9 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     @Override
     public void offerEntries(String topic) {
         Readers readers = topics.get(topic);
-        if (readers == null) {
+        if (readers == null && topic.equals(TurnNote.TOPIC)) {
+            readers = new Readers(new TreeMap<>(Map.of(HistoryIndex.NAME, IDLE)));
+        } else if (readers == null) {
             readers = new Readers(new TreeMap<>());
             var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel());
         }
@@ -76,7 +80,7 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         for (Table.Row<String, Readers> topic :
                 topics.read(topics.all(), MOST_TOPICS).rows()) {
             int heir = heirs.get(hosts.shardNumber(topic.key()));
-            if (heir >= 0) {
+            if (heir >= 0 && !topic.key().equals(TurnNote.TOPIC)) {
                 parts.add(hosts.at(heir)
                         .inheritTopic(
                                 topic.key(), Set.copyOf(topic.value().batches.keySet()), hosts.ownKernel()));
@@ -110,13 +114,17 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         TopicReader.Page page = kernel().read(topic, from);
         Promise<?> answer = page.entries().isEmpty() || subscriber.equals(Subscriber.DISCARD)
                 ? Promise.done()
-                : deliver(subscriber, Batch.of(topic, page.entries()));
+                : deliver(topic, subscriber, page.entries());
         Sent sent = new Sent(topic, subscriber, hosts.uniqueId(), page.next());
         hosts.after(answer).batchAnswered(sent, answer);
         return sent.id;
     }
 
-    private Promise<?> deliver(String subscriber, Batch batch) {
+    private Promise<?> deliver(String topic, String subscriber, List<TopicEntry> entries) {
+        if (topic.equals(TurnNote.TOPIC)) {
+            return HistoryIndex.file(entries, hosts);
+        }
+        Batch batch = Batch.of(topic, entries);
         Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());
         return hosts.shardOf(subscriber)
                 .findService(subscriber)

@@ -1,12 +1,15 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.api.Caller;
+import dev.vatline.api.Recorded;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.util.List;
 import java.util.stream.StreamSupport;
 
-/** Finds whether a program asks who its callers are. Every such call has {@link Caller} in its descriptor. */
+/** Finds whether a program asks who its callers are. Every such call has {@link Caller} in its descriptor. A {@link Recorded} method asks too. */
 public final class CallerUse {
-    private static final String DESCRIPTOR = Caller.class.descriptorString();
+    private static final List<String> DESCRIPTORS =
+            List.of(Caller.class.descriptorString(), Recorded.class.descriptorString());
 
     private CallerUse() {}
 
@@ -18,7 +21,7 @@ public final class CallerUse {
                             .flatMap(model ->
                                     StreamSupport.stream(model.constantPool().spliterator(), false))
                             .anyMatch(entry -> entry instanceof Utf8Entry text
-                                    && text.stringValue().endsWith(DESCRIPTOR));
+                                    && DESCRIPTORS.stream().anyMatch(text.stringValue()::endsWith));
         } catch (ProgramRefused _) {
             return false;
         }

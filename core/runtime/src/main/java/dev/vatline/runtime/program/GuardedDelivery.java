@@ -301,4 +301,14 @@ public final class GuardedDelivery implements Delivery {
             }
         };
     }
+
+    @Override
+    public void record(@Nullable String key) {
+        kernel.record(key);
+    }
+
+    @Override
+    public void noteJar(String digest) {
+        kernel.noteJar(digest);
+    }
 }

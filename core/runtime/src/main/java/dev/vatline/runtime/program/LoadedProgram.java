@@ -69,6 +69,7 @@ public final class LoadedProgram implements MeteredCode {
         }
         TimelessCode code = new TimelessCode(models);
         models.forEach((name, model) -> rewriter.addOwn(name, model, places, code));
+        ProgramRefused.throwIfAny(RecordedMarks.misplacedIn(models.values()));
         loader = new ProgramLoader(rewriter);
         if (isTrusted) {
             // Its initializers can have effects, so each waits for its class's first use.

@@ -11,7 +11,6 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.base.Names;
-import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
@@ -93,9 +92,7 @@ final class TurnServices extends CurrentTurn {
     @Override
     public void emit(String topic, Object item) {
         TopicNames.check(topic);
-        if (scope.clusterVersion() < Versions.V6) {
-            throw new IllegalStateException("emit needs cluster version 6: see `vatline cluster-version`");
-        }
+        scope.requireVersionSix("emit");
         Value value = Values.encode(Objects.requireNonNull(item, "cannot emit null"), scope);
         if (value.references().length > 0) {
             throw ValueException.unsupported(

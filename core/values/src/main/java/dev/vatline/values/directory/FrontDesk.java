@@ -1,5 +1,6 @@
 package dev.vatline.values.directory;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -9,6 +10,7 @@ import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import java.time.Duration;
+import dev.vatline.values.topic.Story;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -209,4 +211,7 @@ public interface FrontDesk extends Remote {
 
     /** Those of each shard. */
     Promise<List<Promise<List<Subscription>>>> subscriptions();
+
+    /** The first turns that were recorded under a key, or those after an earlier page. */
+    Promise<Story> history(String key, Optional<Cursor> rest);
 }

@@ -61,6 +61,7 @@ public record Batch(String topic, byte[] entries) {
 
     public static Optional<Caller> callerOf(@Nullable Requester requester) {
         return Optional.ofNullable(requester)
+                .filter(any -> !any.holder().isEmpty())
                 .map(known -> new Caller(known.holder(), Optional.ofNullable(known.key()), known.isDirect()));
     }
 

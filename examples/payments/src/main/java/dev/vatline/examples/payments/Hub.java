@@ -1,6 +1,7 @@
 package dev.vatline.examples.payments;
 
 import dev.vatline.api.Promise;
+import dev.vatline.api.Recorded;
 import org.iban4j.Iban;
 import org.joda.money.Money;
 
@@ -21,16 +22,20 @@ public interface Hub extends Postings {
         }
     }
 
+    @Recorded
     Promise<Money> deposit(Iban account, Money amount);
 
     Promise<Money> balance(Iban account);
 
     /**
-     * Takes an order in JSON or XML.
+     * Takes an order in JSON or XML. Send its reference as the idempotency key, and its whole story has that key.
      *
      * @param signature the document's HMAC-SHA256, in hex
      */
+    @Recorded
     Promise<Payment> submit(String document, String signature);
 
+    /** A payment of a million or more stays pending until two holders have approved it. */
+    @Recorded(key = Recorded.FIRST_ARGUMENT)
     Promise<Payment> approve(String reference);
 }

@@ -2,6 +2,7 @@ package dev.vatline.examples.payments;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.vatline.api.Caller;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
@@ -21,6 +22,7 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
     private static final Logger LOG = LoggerFactory.getLogger(PaymentHub.class);
     private static final Money NOTHING = Money.zero(CurrencyUnit.EUR);
     private static final Money LARGE = Money.parse("EUR 10000");
+    private static final Money HUGE = Money.parse("EUR 1000000");
 
     private final String secret;
     private final Optional<String> screener;
@@ -28,6 +30,7 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
     private final Table<String, Payment> payments = table();
     private final Table<Long, Feed.Slot<Posting>> postings = table();
     private final Table<String, Screening> lanes = table();
+    private final Table<String, String> firstApprovers = table();
 
     /**
      * @param secret what payers sign their orders with
@@ -61,14 +64,13 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
             throw new Refusal("the reference " + payment.reference() + " has been used");
         }
         post(payment.from(), payment.amount().negated());
-        payments.put(payment.reference(), payment);
+        save(screener.isPresent() ? payment.with(Status.SCREENING) : payment);
         LOG.info("accepted {} for {}", payment.reference(), payment.amount());
         return screener.isPresent() ? screen(payment, screener.get()) : cleared(payment);
     }
 
     /** Each payer has a lane, so its payments hold up no other's. They are screened in order, since they use one reference. */
     private Promise<Payment> screen(Payment payment, String service) {
-        payments.put(payment.reference(), payment.with(Status.SCREENING));
         String payer = payment.from().toString();
         String payee = payment.to().toString();
         Screening screening = lanes.get(payer);
@@ -84,10 +86,10 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
     public Promise<Payment> screened(Payment payment, Promise<Boolean> isClear) {
         if (isClear.succeeded() && !isClear.get()) {
             post(payment.from(), payment.amount());
-            payments.put(payment.reference(), payment.with(Status.REJECTED));
+            save(payment.with(Status.REJECTED));
             return Promise.of(payment.with(Status.REJECTED));
         }
-        payments.put(payment.reference(), payment);
+        save(payment);
         if (isClear.succeeded()) {
             return cleared(payment);
         }
@@ -106,15 +108,33 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
         if (payment == null || payment.status() != Status.PENDING) {
             throw new Refusal("no payment " + reference + " is pending");
         }
+        if (!payment.amount().isLessThan(HUGE) && !isSecondApprover(reference)) {
+            return Promise.of(payment);
+        }
         post(payment.to(), payment.amount());
         Payment settled = new Payment(reference, payment.from(), payment.to(), payment.amount(), Status.SETTLED);
-        payments.put(reference, settled);
+        save(settled);
         return Promise.of(settled);
     }
 
     @Override
     public Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after) {
         return Feed.read(postings, after);
+    }
+
+    private boolean isSecondApprover(String reference) {
+        Caller caller = caller();
+        if (!caller.isDirect()) {
+            throw new Refusal("only a person can approve");
+        }
+        String first = firstApprovers.getOrDefault(reference, caller.holder());
+        firstApprovers.put(reference, first);
+        return !first.equals(caller.holder());
+    }
+
+    private void save(Payment payment) {
+        payments.put(payment.reference(), payment);
+        emit(StatusChange.TOPIC, new StatusChange(payment.reference(), payment.status()));
     }
 
     private Money post(Iban account, Money change) {

@@ -5,8 +5,6 @@ import dev.vatline.api.Feed;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.examples.payments.Postings.Posting;
-import dev.vatline.platform.Address;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -15,7 +13,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A process that writes each of a hub's postings into PostgreSQL exactly once. Its arguments are the hub's name and a JDBC
@@ -26,12 +23,7 @@ public final class PostingWriter {
     private PostingWriter() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-        ClientOptions options = ClientOptions.of(
-                Stream.of(System.getenv("VATLINE_CONNECT").split(",", -1))
-                        .map(Address::parse)
-                        .toList(),
-                Path.of(System.getenv("VATLINE_AUTHORITY")),
-                System.getenv("VATLINE_TOKEN"));
+        ClientOptions options = ClusterVariables.options();
         while (true) {
             try (Connection database = DriverManager.getConnection(arguments[1]);
                     Client client = Client.connect(options)) {

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,6 +134,23 @@ class PaymentHubTest {
         assertThat(client.await(pay(1)).status()).isEqualTo(Hub.Status.REJECTED);
         assertThat(client.await(hub.balance(ANN))).isEqualTo(Money.parse("EUR 7.50"));
         world.await(worker.stop());
+    }
+
+    @Test
+    void aHugePaymentIsNotSettledByOneApproverAndItsStoryHasEachAttempt() {
+        client.await(hub.deposit(ANN, Money.parse("EUR 1000000")));
+        client.await(client.once(
+                "huge",
+                () -> submit("<order reference='huge' from='%s' to='%s'>EUR 1000000</order>".formatted(ANN, BOB))));
+
+        assertThat(client.await(hub.approve("huge")).status()).isEqualTo(Hub.Status.PENDING);
+        assertThat(client.await(hub.approve("huge")).status()).isEqualTo(Hub.Status.PENDING);
+
+        world.settle();
+        assertThat(client.await(client.frontDesk().history("huge", Optional.empty()))
+                        .turns())
+                .extracting(turn -> turn.holder() + " " + turn.method())
+                .containsExactly("admin submit", "admin approve", "admin approve");
     }
 
     private Promise<Hub.Payment> pay(int number) {

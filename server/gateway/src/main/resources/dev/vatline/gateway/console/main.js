@@ -1,6 +1,7 @@
 /** @import {Overview} from "./api.js" */
 import { ask, describe, Refusal } from "./api.js";
 import { find } from "./dom.js";
+import { setUpHistory } from "./history.js";
 import { setUpNodes, showNodes } from "./nodes.js";
 import { showOverview } from "./overview.js";
 import { watchPulse } from "./pulse.js";
@@ -99,6 +100,7 @@ find("#sign-out").addEventListener("click", () => {
 setUpNodes();
 setUpTraces();
 setUpWaiting();
+setUpHistory();
 watchPulse(() => nodes);
 showPage(false);
 if (sessionStorage.getItem("token") !== null) {

@@ -1,5 +1,5 @@
-import { ask, describe } from "./api.js";
 import { find, html, note, table } from "./dom.js";
+import { load } from "./fetched.js";
 import { bytes, count, time } from "./format.js";
 
 /** @typedef {{promise: string, ageMillis: number, queuedBytes: number, waitsFor: string, holder: string | null}} Old */
@@ -28,19 +28,6 @@ export function setUpWaiting() {
 function explain(promise) {
   return load("#explanation", `why?promise=${encodeURIComponent(promise)}`, tell);
 }
-
-/** @type {<T>(selector: string, path: string, draw: (answer: T) => Element[]) => Promise<void>} */
-const load = async (selector, path, draw) => {
-  const reading = note("Reading the kernels…");
-  find(selector).replaceChildren(reading);
-  const asOf = note(`As it was at ${new Date().toLocaleTimeString()}.`);
-  const content = await ask(path).then(
-    (answer) => [...draw(answer), asOf],
-    (error) => [note(describe(error))],
-  );
-  // A later question has removed the note, and then this does nothing.
-  reading.replaceWith(...content);
-};
 
 /** @param {number[]} kernels */
 function silence(kernels) {

@@ -190,6 +190,7 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                                 .map(words -> "vouching for " + words)
                                 .orElse(""));
             case MetadataChange.Callers it -> List.of("callers", Labels.printable(String.join(", ", it.holders())), "");
+            case MetadataChange.Retain(int days) -> List.of("retention", days + " days", "");
             case MetadataChange.Revoke(String name) -> List.of("token revoke", name, "");
         };
     }

@@ -80,6 +80,7 @@ final class Amender {
             case MetadataChange.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case MetadataChange.Place(Placement placement) -> amender.place(placement);
             case MetadataChange.Callers callers -> amender.carry(callers);
+            case MetadataChange.Retain(int days) -> amender.retain(days);
             case MetadataChange.Limit(Quota quota) -> amender.limit(quota);
             case MetadataChange.Raise raise -> {
                 amender.draft.clusterVersion = Math.max(metadata.clusterVersion(), raise.version());
@@ -363,13 +364,26 @@ final class Amender {
     }
 
     private void carry(MetadataChange.Callers callers) throws Objection {
-        if (draft.clusterVersion < Versions.V6) {
-            throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
-        } else if (callers.holders().size() > MAX_CALLERS
+        requireVersionSix(draft);
+        if (callers.holders().size() > MAX_CALLERS
                 || !callers.holders().stream().allMatch(holder -> holder.matches(NAME_OR_PREFIX))) {
             throw new Objection("give up to %d holders' names, or prefixes that end in *".formatted(MAX_CALLERS));
         } else if (draft.callers.isEmpty() || !callers.isOnlyIfNone()) {
             draft.callers = callers.holders();
+        }
+    }
+
+    private void retain(int days) throws Objection {
+        requireVersionSix(draft);
+        if (days < 1) {
+            throw new Objection("keep recorded turns for at least a day");
+        }
+        draft.historyDays = days;
+    }
+
+    static void requireVersionSix(MetadataDraft draft) throws Objection {
+        if (draft.clusterVersion < Versions.V6) {
+            throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
         }
     }
 

@@ -140,6 +140,7 @@ public final class MapLeader {
         MetadataDraft draft = new MetadataDraft(founding);
         draft.pastRights = old.holders().rights();
         draft.callers = old.callers();
+        draft.historyDays = old.historyDays();
         draft.unclearNames.addAll(old.unclearNames());
         draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
         return new Rows.Row(ClusterMetadata.rowKey(), draft.finish().encode());
@@ -330,6 +331,7 @@ public final class MapLeader {
             case MetadataChange.Add _,
                     MetadataChange.Limit _,
                     MetadataChange.Callers _,
+                    MetadataChange.Retain _,
                     MetadataChange.Expel _,
                     MetadataChange.Raise _,
                     MetadataChange.Zone _,

@@ -33,6 +33,7 @@ final class MetadataDraft {
     final List<Quota> quotas;
     final NavigableSet<String> unclearNames;
     List<String> callers;
+    int historyDays;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
 
@@ -51,6 +52,7 @@ final class MetadataDraft {
         quotas = new ArrayList<>(base.quotas());
         unclearNames = new TreeSet<>(base.unclearNames());
         callers = base.callers();
+        historyDays = base.historyDays();
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
         firstMembers = new ArrayList<>(base.firstMembers());
@@ -108,6 +110,7 @@ final class MetadataDraft {
                 && pastRights.equals(base.pastRights())
                 && quotas.equals(base.quotas())
                 && callers.equals(base.callers())
+                && historyDays == base.historyDays()
                 && List.copyOf(unclearNames).equals(base.unclearNames())
                 && heirs.equals(base.map().heirs())
                 && replaced.equals(base.map().replaced())
@@ -131,6 +134,7 @@ final class MetadataDraft {
                 clusterVersion,
                 quotas,
                 List.copyOf(unclearNames),
-                callers);
+                callers,
+                historyDays);
     }
 }

@@ -10,6 +10,7 @@ import dev.vatline.node.metadata.ClusterId;
 import dev.vatline.node.metadata.Founding;
 import dev.vatline.node.metadata.Labels;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,6 +47,7 @@ record TokenChanges(MetadataDraft draft) {
             throw new Objection("a token's digest is 64 hexadecimal digits");
         }
         requireSmall(token.grant());
+        requireKnownRoles(token.grant());
         for (Token other : draft.tokens) {
             if (other.name().equals(token.name()) || other.digest().equals(token.digest())) {
                 throw new Objection("there is already a token named %s".formatted(other.name()));
@@ -73,6 +75,7 @@ record TokenChanges(MetadataDraft draft) {
 
     void widen(Grant more) throws Objection {
         requireHolder(more.holder());
+        requireKnownRoles(more);
         Grant rights = Objects.requireNonNull(new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder()));
         Grant wider = rights.with(more);
         requireSmall(wider);
@@ -157,6 +160,13 @@ record TokenChanges(MetadataDraft draft) {
         if (grant.encode().length > MAX_TOKEN_BYTES) {
             throw new Objection(
                     "a token's names and methods may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
+        }
+    }
+
+    /** Release 0.5.0 could not read the map. */
+    private void requireKnownRoles(Grant grant) throws Objection {
+        if (grant.roles().contains(Role.HISTORY)) {
+            Amender.requireVersionSix(draft);
         }
     }
 }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion see {@link ClusterVersion}
  * @param unclearNames records' components whose meaning an earlier release let a migration change. The raise to version 6 finds them.
  * @param callers the holders whose requests tell programs their caller: names, or prefixes that end in {@code *}
+ * @param historyDays how long a recorded turn is kept
  */
 public record ClusterMetadata(
         long fingerprint,
@@ -46,7 +47,8 @@ public record ClusterMetadata(
         int clusterVersion,
         List<Quota> quotas,
         List<String> unclearNames,
-        List<String> callers) {
+        List<String> callers,
+        int historyDays) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -58,6 +60,8 @@ public record ClusterMetadata(
 
     /** The version skips at least this far when the keepers may have lost some. */
     public static final long LEAST_SKIP = 1_000_000;
+
+    private static final int USUAL_HISTORY_DAYS = 30;
 
     public ClusterMetadata {
         firstMembers = List.copyOf(firstMembers);
@@ -91,7 +95,8 @@ public record ClusterMetadata(
                 Versions.OF_RELEASE.oldest(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                USUAL_HISTORY_DAYS);
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -112,7 +117,8 @@ public record ClusterMetadata(
                 clusterVersion,
                 quotas,
                 unclearNames,
-                callers);
+                callers,
+                historyDays);
     }
 
     public ClusterMetadata withFingerprint(long other) {
@@ -129,7 +135,8 @@ public record ClusterMetadata(
                 clusterVersion,
                 quotas,
                 unclearNames,
-                callers);
+                callers,
+                historyDays);
     }
 
     public ClusterMetadata withClusterVersion(int other) {
@@ -146,7 +153,8 @@ public record ClusterMetadata(
                 other,
                 quotas,
                 unclearNames,
-                callers);
+                callers,
+                historyDays);
     }
 
     public ClusterMetadata withVersion(long version) {
@@ -170,7 +178,8 @@ public record ClusterMetadata(
                 clusterVersion,
                 quotas,
                 unclearNames,
-                callers);
+                callers,
+                historyDays);
     }
 
     /** Whether it may have gone on without versions that were lost. */
@@ -309,8 +318,10 @@ public record ClusterMetadata(
         out.list(changes, AuditEntries::write);
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
         out.list(quotas, Quota::write);
-        if (!unclearNames.isEmpty() || !callers.isEmpty()) {
-            out.list(unclearNames, (name, to) -> to.text(name)).list(callers, (holder, to) -> to.text(holder));
+        if (!unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS) {
+            out.list(unclearNames, (name, to) -> to.text(name))
+                    .list(callers, (holder, to) -> to.text(holder))
+                    .number(historyDays);
         }
         return out.finish();
     }
@@ -340,7 +351,8 @@ public record ClusterMetadata(
                     Math.max(clusterVersion, Versions.V5),
                     in.list(Quota::read),
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
-                    in.remaining() > 0 ? in.list(Decoder::text) : List.of());
+                    in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
+                    in.remaining() > 0 ? in.count() : USUAL_HISTORY_DAYS);
         });
         int nodes = metadata.map.nodes().size();
         if (metadata.firstMembers.size() != metadata.map.kernels().size() + 1

@@ -102,6 +102,9 @@ public sealed interface MetadataChange {
     /** Sets {@link ClusterMetadata#callers}. It needs version 6. */
     record Callers(List<String> holders, boolean isOnlyIfNone) implements MetadataChange {}
 
+    /** Sets {@link ClusterMetadata#historyDays}. It needs version 6. */
+    record Retain(int days) implements MetadataChange {}
+
     /** Sets a quota, or removes it if its size is zero. */
     record Limit(Quota quota) implements MetadataChange {}
 }

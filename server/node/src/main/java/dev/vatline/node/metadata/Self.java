@@ -13,6 +13,7 @@ import dev.vatline.runtime.Topology;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
@@ -324,6 +325,11 @@ public final class Self implements Topology {
     @Override
     public void askForCallers() {
         callersRequest.run();
+    }
+
+    @Override
+    public long historyMillis() {
+        return TimeUnit.DAYS.toMillis(metadata().historyDays());
     }
 
     public void setCallersRequest(Runnable request) {

@@ -3,6 +3,7 @@ package dev.vatline.simulator.random;
 import dev.vatline.api.Caller;
 import dev.vatline.api.Event;
 import dev.vatline.simulator.random.EventTraffic.Line;
+import dev.vatline.values.topic.Story;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ final class EventLedger {
     /** For each request that may emit, the subscribers that must get its entries. */
     private final Map<String, Set<String>> owed = new HashMap<>();
 
+    private final List<String> keys = new ArrayList<>();
     private final List<Line> confirmed = new ArrayList<>();
     private final Map<Place, Event<Line>> firsts = new HashMap<>();
     private final Map<UUID, Place> places = new HashMap<>();
@@ -41,6 +43,7 @@ final class EventLedger {
     }
 
     void asked(String key, boolean isUndone) {
+        keys.add(key);
         if (!isUndone) {
             owed.put(key, Set.copyOf(subscribers));
         }
@@ -61,6 +64,37 @@ final class EventLedger {
                 "has the wrong caller",
                 event);
         received.computeIfAbsent(subscriber, _ -> new LinkedHashMap<>()).putIfAbsent(place, line);
+    }
+
+    List<String> keys() {
+        return keys;
+    }
+
+    /** A request's story has each of its turns once. An entry or an answer shows that a turn ran. */
+    void checkStory(String key, List<Story.Turn> turns) {
+        List<String> methods = turns.stream().map(Story.Turn::method).toList();
+        List<String> ran = new ArrayList<>();
+        for (Event<Line> event : firsts.values()) {
+            if (event.item().key().equals(key)) {
+                ran.addAll(event.item().isDirect() ? List.of("post") : List.of("echo", "emitLine"));
+            }
+        }
+        if (confirmed.stream().anyMatch(line -> line.key().equals(key))) {
+            ran.add("both");
+        }
+        require(methods.containsAll(ran), "lacks some of " + ran + " in its history", turns);
+        require(Set.copyOf(methods).size() == methods.size(), "repeats a turn in its history", turns);
+        for (Story.Turn turn : turns) {
+            boolean wasUndone = turn.method().equals("post") && !owed.containsKey(key);
+            require(
+                    key.equals(turn.requestKey())
+                            && (turn.ending() == Story.Ending.FAILED) == wasUndone
+                            && (wasUndone
+                                    || ran.contains(turn.method())
+                                    || List.of("echo", "both").contains(turn.method())),
+                    "is invented in the history of " + key,
+                    turn);
+        }
     }
 
     /** Comes once nothing is under way. */

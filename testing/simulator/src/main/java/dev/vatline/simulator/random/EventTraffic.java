@@ -4,6 +4,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Event;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Recorded;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -26,6 +28,7 @@ import java.util.function.UnaryOperator;
 final class EventTraffic {
     interface Emitter extends Remote {
         /** Emits one entry, and has {@code next} emit another from a step. The result lists both. */
+        @Recorded
         Promise<List<Line>> post(String key, Emitter next, boolean isUndone);
 
         Promise<Line> echo(String key);
@@ -131,6 +134,12 @@ final class EventTraffic {
             world.run(Duration.ofSeconds(2));
             world.settle();
         } while (!lags().isEmpty() && world.nowNanos() < deadlineNanos);
+        for (String key : ledger.keys()) {
+            ledger.checkStory(
+                    key,
+                    client.await(client.frontDesk().history(key, Optional.empty()), PATIENCE)
+                            .turns());
+        }
         List<String> violations = ledger.violations();
         if (!lags().isEmpty() || !violations.isEmpty()) {
             throw world.failure(

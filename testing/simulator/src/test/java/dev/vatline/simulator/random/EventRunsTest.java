@@ -52,6 +52,11 @@ class EventRunsTest {
                 "a topic broke its promise");
     }
 
+    @Test
+    void theRunsFailIfNoTurnIsRecorded() throws ReflectiveOperationException {
+        assertCaught("kernel.topic.Topics", "record", CodeBuilder::return_, "a topic broke its promise");
+    }
+
     private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)
             throws ReflectiveOperationException {
         LongFunction<String> without = new Ablation("dev.vatline." + className, method, body).copyOf(Symptom.class);

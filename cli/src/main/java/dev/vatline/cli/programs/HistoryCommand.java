@@ -1,0 +1,72 @@
+package dev.vatline.cli.programs;
+
+import dev.vatline.api.Cursor;
+import dev.vatline.cli.Json;
+import dev.vatline.client.Client;
+import dev.vatline.node.metadata.Labels;
+import dev.vatline.values.topic.Story;
+import dev.vatline.wire.Requester;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code vatline history}. */
+@Command(name = "history", description = "Show the turns that were recorded under a key. It needs the role history.")
+public final class HistoryCommand extends Connected {
+    @Parameters(
+            paramLabel = "KEY",
+            description = "A recorded method's key, a request's idempotency key, or a vat's name.")
+    private String key = "";
+
+    @Override
+    void run(Client client) {
+        List<Story.Turn> turns = new ArrayList<>();
+        Optional<Cursor> rest = Optional.empty();
+        do {
+            Story page = await(client, client.frontDesk().history(key, rest));
+            turns.addAll(page.turns());
+            rest = page.rest();
+        } while (rest.isPresent());
+        print(
+                Map.of("turns", turns),
+                turns.isEmpty()
+                        ? "Nothing is recorded under this key."
+                        : turns.stream()
+                                .map(HistoryCommand::describe)
+                                .map(Labels::harmless)
+                                .collect(Collectors.joining("\n")));
+    }
+
+    private static String describe(Story.Turn turn) {
+        String arguments = turn.arguments() == null
+                ? "too large to keep"
+                : turn.arguments().stream().map(HistoryCommand::json).collect(Collectors.joining(", "));
+        String outcome = switch (turn.ending()) {
+            case RETURNED -> "returned " + json(turn.result());
+            case WENT_ON -> "went on";
+            case FAILED -> "failed with " + turn.result();
+        };
+        return "%s  %s  %s %s%s(%s) %s  [%s %.12s]%s"
+                .formatted(
+                        turn.time(),
+                        Objects.requireNonNullElse(turn.holder(), "unknown"),
+                        turn.vat(),
+                        turn.isStep() ? "step " : "",
+                        turn.method(),
+                        arguments,
+                        outcome,
+                        turn.program(),
+                        turn.version(),
+                        turn.depth() == Requester.Story.MOST_DEPTH ? " (what followed is not recorded)" : "");
+    }
+
+    private static String json(@Nullable Object value) {
+        return value == null ? "null" : Json.line(value);
+    }
+}

@@ -1,0 +1,103 @@
+package dev.vatline.values.topic;
+
+import dev.vatline.api.Cursor;
+import dev.vatline.base.Names;
+import dev.vatline.values.PlainValues;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Requester;
+import dev.vatline.wire.TopicEntry;
+import dev.vatline.wire.TurnNote;
+import dev.vatline.wire.Value;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page of the turns that were recorded under one key, oldest first.
+ *
+ * @param rest present if there are more
+ */
+public record Story(Batch entries, Optional<Cursor> rest) {
+    /** How a turn ended. */
+    public enum Ending {
+        RETURNED,
+        /** It returned a promise, which later turns decide. */
+        WENT_ON,
+        /** It was undone. */
+        FAILED
+    }
+
+    /**
+     * One turn, in plain data.
+     *
+     * @param depth how many turns led to it from the recorded method's
+     * @param arguments null if they were too large to keep
+     * @param result the value, or the failure's text
+     * @param version the SHA-256 of the program's jar
+     */
+    public record Turn(
+            String time,
+            int depth,
+            String vat,
+            String method,
+            boolean isStep,
+            @Nullable List<?> arguments,
+            Ending ending,
+            @Nullable Object result,
+            @Nullable String holder,
+            @Nullable String requestKey,
+            boolean isDirect,
+            String program,
+            String version) {}
+
+    public List<Turn> turns() {
+        return entries.list().stream().map(Story::turnOf).toList();
+    }
+
+    private static Turn turnOf(TopicEntry entry) {
+        TurnNote note = TurnNote.decode(entry.item());
+        Requester requester = Objects.requireNonNull(entry.requester());
+        return new Turn(
+                Instant.ofEpochMilli(entry.timeMillis()).toString(),
+                Objects.requireNonNull(requester.story()).depth(),
+                entry.vat(),
+                PlainValues.label(note.message().bytes()),
+                note.isStep(),
+                note.isMessageWhole() ? argumentsOf(note.message()) : null,
+                endingOf(note.outcome()),
+                resultOf(note.outcome()),
+                requester.holder().isEmpty() ? null : requester.holder(),
+                requester.key(),
+                requester.isDirect(),
+                note.program(),
+                note.version());
+    }
+
+    /** They follow the method's name, which is the first text. */
+    private static List<?> argumentsOf(Value message) {
+        List<?> parts = (List<?>) Objects.requireNonNull(PlainValues.of(message));
+        return parts.stream()
+                .dropWhile(part -> !(part instanceof String))
+                .skip(1)
+                .toList();
+    }
+
+    private static Ending endingOf(@Nullable Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Failure _ -> Ending.FAILED;
+            case Outcome.Reference(long name) when Names.isPromise(name) -> Ending.WENT_ON;
+            case null, default -> Ending.RETURNED;
+        };
+    }
+
+    private static @Nullable Object resultOf(@Nullable Outcome outcome) {
+        return switch (outcome) {
+            case null -> "(too large to keep)";
+            case Outcome.Failure failure -> failure.type() + ": " + failure.message();
+            case Outcome.Reference(long name) -> Names.show(name);
+            case Outcome.Data(Value value) -> PlainValues.of(value);
+        };
+    }
+}
