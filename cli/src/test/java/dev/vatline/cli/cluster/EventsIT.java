@@ -8,7 +8,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.cluster.Processes;
+import dev.vatline.platform.Processes;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;

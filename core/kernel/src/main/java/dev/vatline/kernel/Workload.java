@@ -1,6 +1,6 @@
 package dev.vatline.kernel;
 
-import dev.vatline.kernel.topic.Lag;
+import dev.vatline.kernel.turn.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import java.util.List;
 import java.util.Optional;

@@ -55,7 +55,7 @@ public enum Space {
     NOTICES(20),
     /** (vat, object): its fields. */
     STATES(21),
-    /** An object, a session, or a vat with {@linkplain dev.vatline.kernel.topic topics}; then the row's own key: a value. */
+    /** An object, a session, or a vat with topics; then the row's own key: a value. */
     OBJECT_ROWS(22),
     /** (vat, id): a saved message. */
     CONTINUATIONS(23),

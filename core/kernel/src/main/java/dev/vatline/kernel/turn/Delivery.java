@@ -3,7 +3,6 @@ package dev.vatline.kernel.turn;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.topic.TopicReader;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;

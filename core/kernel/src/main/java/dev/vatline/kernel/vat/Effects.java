@@ -10,7 +10,6 @@ import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.topic.Topics;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;

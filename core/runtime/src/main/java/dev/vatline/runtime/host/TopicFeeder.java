@@ -2,8 +2,8 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
-import dev.vatline.kernel.topic.TopicLog;
-import dev.vatline.kernel.topic.TopicReader;
+import dev.vatline.kernel.turn.TopicLog;
+import dev.vatline.kernel.turn.TopicReader;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.Values;

@@ -2,10 +2,10 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.topic.TopicLog;
-import dev.vatline.kernel.topic.TopicReader;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.TopicLog;
+import dev.vatline.kernel.turn.TopicReader;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;

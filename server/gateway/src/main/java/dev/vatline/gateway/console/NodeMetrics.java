@@ -3,7 +3,7 @@ package dev.vatline.gateway.console;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
-import dev.vatline.kernel.topic.Lag;
+import dev.vatline.kernel.turn.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.EarlyPacketCounts;

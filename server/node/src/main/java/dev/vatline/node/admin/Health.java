@@ -3,7 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
-import dev.vatline.kernel.topic.Lag;
+import dev.vatline.kernel.turn.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.load.ListedMove;

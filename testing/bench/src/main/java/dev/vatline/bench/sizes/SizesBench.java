@@ -24,6 +24,7 @@ public final class SizesBench {
         TIMERS(TimersCase::run),
         HOLDERS(HoldersCase::run),
         VATS(VatsCase::run),
+        TOPICS(TopicsCase::run),
         DEPLOY(DeployCase::run),
         RESTART(RestartCase::run),
         PIPELINE(PipelineCase::run),

@@ -9,7 +9,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
-import dev.vatline.kernel.topic.Lag;
+import dev.vatline.kernel.turn.Lag;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;

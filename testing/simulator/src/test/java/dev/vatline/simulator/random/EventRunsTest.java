@@ -30,12 +30,12 @@ class EventRunsTest {
 
     @Test
     void theRunsFailIfAKernelDoesNotOfferWhatAVatHasBrought() throws ReflectiveOperationException {
-        assertCaught("kernel.topic.Topics", "arrive", CodeBuilder::return_, "");
+        assertCaught("kernel.vat.Topics", "arrive", CodeBuilder::return_, "");
     }
 
     @Test
     void theRunsFailIfAnEndedVatDoesNotWaitForItsSubscribers() throws ReflectiveOperationException {
-        assertCaught("kernel.topic.Topics", "release", code -> code.iconst_1().ireturn(), "");
+        assertCaught("kernel.vat.Topics", "release", code -> code.iconst_1().ireturn(), "");
     }
 
     @Test
@@ -54,7 +54,7 @@ class EventRunsTest {
 
     @Test
     void theRunsFailIfNoTurnIsRecorded() throws ReflectiveOperationException {
-        assertCaught("kernel.topic.Topics", "record", CodeBuilder::return_, "a topic broke its promise");
+        assertCaught("kernel.vat.Topics", "record", CodeBuilder::return_, "a topic broke its promise");
     }
 
     private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)

@@ -1,4 +1,4 @@
-package dev.vatline.kernel.topic;
+package dev.vatline.kernel.turn;
 
 import dev.vatline.wire.TopicEntry;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.vatline.kernel.topic;
+package dev.vatline.kernel.turn;
 
 /**
  * How far a subscriber is behind in one kernel.

@@ -1,18 +1,18 @@
-package dev.vatline.kernel.topic;
+package dev.vatline.kernel.vat;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.topic.TopicRows.Head;
-import dev.vatline.kernel.topic.TopicRows.Pointer;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Lag;
 import dev.vatline.kernel.turn.Surroundings;
+import dev.vatline.kernel.turn.TopicLog;
+import dev.vatline.kernel.turn.TopicReader;
 import dev.vatline.kernel.turn.Turn;
-import dev.vatline.kernel.vat.ObjectStore;
-import dev.vatline.kernel.vat.Vat;
-import dev.vatline.kernel.vat.Vats;
+import dev.vatline.kernel.vat.TopicRows.Head;
+import dev.vatline.kernel.vat.TopicRows.Pointer;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.ReadPosition;
@@ -29,7 +29,19 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Saves the entries that one kernel's vats emit, gives them to its host, and deletes them once its subscribers have passed them. */
+/**
+ * What vats emit, until every subscriber has passed it. A vat's entries are rows of its own, so they count toward its quota and move
+ * with it. For each topic, the kernel has a log of pointers to them, in which each subscriber has a position.
+ *
+ * <p>Always true:
+ *
+ * <ul>
+ *   <li>A vat's entries of a topic have consecutive numbers, and only the oldest is ever deleted.
+ *   <li>Each entry of a vat that is here has exactly one valid pointer, and those are in the entries' order.
+ *   <li>An entry is deleted only when its valid pointer is before every subscriber's position, and there is a subscriber.
+ *   <li>A vat that has entries keeps its own row, even once it has ended.
+ * </ul>
+ */
 public final class Topics implements TopicReader {
     /** A move's last step visits each. */
     static final int MOST_IN_A_VAT = 100;

@@ -1,4 +1,4 @@
-package dev.vatline.kernel.topic;
+package dev.vatline.kernel.turn;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -13,14 +13,14 @@ import java.util.TreeMap;
  * @param wakesHost whether the host is to be told of the next entry
  */
 public record TopicLog(long start, long end, Map<String, ReadPosition> positions, boolean wakesHost) {
-    static final TopicLog NEW = new TopicLog(0, 0, Map.of(), true);
+    public static final TopicLog NEW = new TopicLog(0, 0, Map.of(), true);
 
     /** A new subscriber begins at the oldest entry that is kept. */
     public ReadPosition positionOf(String subscriber) {
         return positions.getOrDefault(subscriber, new ReadPosition(start, ""));
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         out.number(start).number(end).flag(wakesHost);
         out.list(
                 new TreeMap<>(positions).entrySet(),
@@ -29,7 +29,7 @@ public record TopicLog(long start, long end, Map<String, ReadPosition> positions
                         .text(each.getValue().trouble()));
     }
 
-    static TopicLog read(Decoder in) {
+    public static TopicLog read(Decoder in) {
         long start = in.number();
         long end = in.number();
         boolean wakesHost = in.flag();

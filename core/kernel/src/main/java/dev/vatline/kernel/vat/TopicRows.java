@@ -1,10 +1,10 @@
-package dev.vatline.kernel.topic;
+package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery.SavedRow;
-import dev.vatline.kernel.vat.ObjectStore;
+import dev.vatline.kernel.turn.TopicLog;
 import dev.vatline.wire.TopicEntry;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
