@@ -40,6 +40,7 @@ public final class CrowdBench {
     /** So many batches under way show the capacity. */
     private static final int CAPACITY_BATCHES = 400;
 
+    private static final int CAPACITY_SECONDS = 6;
     private static final int CALLS_UNDER_WAY = 4096;
 
     private final Settings settings;
@@ -102,7 +103,11 @@ public final class CrowdBench {
         List<Member> payers = create("payer", vats, number -> 1 + number % (kernels - 1));
         progress.accept("finding the capacity");
         double capacity = IntStream.range(0, 3)
-                .mapToDouble(_ -> loop(payers, accounts, CAPACITY_BATCHES, settings.length.dividedBy(10)))
+                .mapToDouble(_ -> loop(
+                        payers,
+                        accounts,
+                        CAPACITY_BATCHES,
+                        Duration.ofSeconds(Math.min(CAPACITY_SECONDS, settings.length.toSeconds()))))
                 .max()
                 .orElseThrow();
         int chains = vats * (int) Math.max(1, Math.round(2 * capacity / 100 / vats));
