@@ -57,6 +57,17 @@ Single runs on eight cores that also ran builds and tests, so only the counts an
 | A million timers: the neighbour's p99; another timer's lateness; all fired | See above | 353 ms; 6 ms; 11 s |
 | A hot account: the neighbour's p99, and the account's own light caller's p50 | 700 ms for both | 212 and 1,112 ms |
 
+`vatline bench overload crowd` has these three loads.
+
+## What is left
+
+The aims for the neighbour are 250 ms, 250 ms and 100 ms, and no run above met them. Two causes are known from a run on a starved machine, in which each kernel printed its counts twice a second.
+
+| Seen | Cause | Untried |
+|---|---|---|
+| In 5 of 55 samples some answers used a grant, and the window fell from 1 MiB to as little as 294 KiB. | At most about 11,000 answers are free, and more calls than that were under way. | A higher bound. It would also let more into a starved kernel after a cut. |
+| With 58,000 frames unacknowledged, the neighbour's p99 was 2 s. | Probably the called kernel was the limit, so the backlog was calls. A flow that adds 16 KiB while its link stands still counts as heavy, and past 512 runs it joins the heavy flows' one queue. `SendQueueTest` shows that rule. | Demand 64 KiB of a flow before it joins that queue, or give the lightest heavy flows their own. |
+
 ## Tests
 
 `CrowdsTest` has each load, and each test fails without its rule. `CrowdStormTest` runs crowds of timers and vats that flood each other, with crashes, frozen links and moves, and checks each vat's order and that all calls are answered.

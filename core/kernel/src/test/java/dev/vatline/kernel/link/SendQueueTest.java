@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link with no room, on which each frame is a bundle of its own. */
 class SendQueueTest {
@@ -56,6 +57,20 @@ class SendQueueTest {
         }
         assertThat(queue.isEmpty()).isTrue();
         assertThat(queue.cost()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "past 512 runs, all heavy flows share one queue", withExceptions = AssertionError.class)
+    void aModestFlowThatHasToWaitOnceGetsItsShareBesideManyHeavyOnes() {
+        seal(LongStream.range(0, 20_000).mapToObj(frame -> frame % HEAVY_FLOWS).toList());
+        seal(Collections.nCopies(100, LIGHT_FLOW));
+
+        int taken = 1;
+        while (take(queue.next(), true) != flows.size()) {
+            taken++;
+        }
+
+        assertThat(taken).isLessThan(5_000);
     }
 
     private void seal(List<Long> batch) {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 interface Member extends Remote {
     int BATCH_CALLS = 10;
 
-    /** @param lastMillis when its last timer fired, or its last batch was answered */
+    /** What it has done. {@code lastMillis} is when its last timer fired, or its last batch was answered. */
     record Counts(long deposits, long sent, long answered, long timers, long lastMillis) {}
 
     Promise<Long> deposit();
