@@ -207,14 +207,14 @@ final class NodeLoop implements PeerRouter.Listener {
     NodeReport report(ClusterTime time, Usage usage, boolean hasPast, DiskReport disk, Optional<String> skippedSearch) {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
-        drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
+        drivers.forEach(driver -> driver.look(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
         List<StalledLink> stalled = new ArrayList<>();
-        drivers.forEach(driver -> driver.tell(kernel -> kernel.stalledPeers(StalledLink.SECONDS * 1000L)
+        drivers.forEach(driver -> driver.look(kernel -> kernel.stalledPeers(StalledLink.SECONDS * 1000L)
                 .forEach(peer -> stalled.add(new StalledLink(driver.id(), peer)))));
-        drivers.forEach(driver -> driver.tell(kernel ->
+        drivers.forEach(driver -> driver.look(kernel ->
                 kernel.peersAwaitedInVain().forEach(peer -> stalled.add(new StalledLink(peer, driver.id())))));
         List<Workload> workloads = new ArrayList<>();
-        drivers.forEach(driver -> driver.tell(kernel -> workloads.add(kernel.workload(REPORTED_VATS))));
+        drivers.forEach(driver -> driver.look(kernel -> workloads.add(kernel.workload(REPORTED_VATS))));
         MapLeader keeper = replicas.mapLeader();
         int newest = Versions.OF_RELEASE.newest();
         return new NodeReport(

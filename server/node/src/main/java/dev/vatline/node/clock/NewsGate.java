@@ -6,20 +6,41 @@ import java.util.Queue;
 
 /**
  * Keeps clients' packets from a kernel until the time has been confirmed after they came, so that they put it in no doubt. One that
- * went straight in would make the turns that use time wait, there and in every kernel that it then sent a packet.
+ * went straight in would make the turns that use time wait, there and in every kernel that it then sent a packet. One question
+ * covers all the packets that came before it. See journal/confirming-input.md.
  */
 final class NewsGate {
-    /** Packets wait for at most two questions, and so for twice this. */
-    private static final long PATIENCE_NANOS = 25_000_000;
+    /** Packets wait twice as long as answers have lately taken, within these bounds. */
+    private static final long LEAST_PATIENCE_NANOS = 50_000_000;
 
-    private static final int MOST_PACKETS = 256;
+    private static final long MOST_PATIENCE_NANOS = 250_000_000;
+
+    /** While one question is unanswered, the next follows no sooner. */
+    private static final long GAP_NANOS = 5_000_000;
+
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int PACKET_OVERHEAD_BYTES = 128;
+
+    private record Packet(Runnable take, int bytes) {}
 
     private final ClusterTime time;
     private final Loop loop;
     private final Runnable hearNews;
-    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private final Queue<Packet> waiting = new ArrayDeque<>();
+    private long waitingBytes;
+
+    /** How many packets have gone in, and how many had come at the last question. */
     private long admitted;
-    private boolean isAsking;
+
+    private long askedFor;
+
+    private int unanswered;
+
+    /** While a question is past its patience, no packet waits. */
+    private int overdue;
+
+    private boolean isNextPlanned;
+    private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     /** It runs {@code hearNews} before each packet that goes in unconfirmed. */
     NewsGate(ClusterTime time, Loop loop, Runnable hearNews) {
@@ -29,12 +50,20 @@ final class NewsGate {
     }
 
     /** Packets go in in the order that they came. So one that may not wait takes the earlier ones with it. */
-    void offer(Runnable packet, boolean mayWait) {
+    void offer(Runnable take, int bytes, boolean mayWait) {
+        Packet packet = new Packet(take, bytes + PACKET_OVERHEAD_BYTES);
         waiting.add(packet);
-        if (mayWait && waiting.size() < MOST_PACKETS) {
-            ask();
-        } else {
+        waitingBytes += packet.bytes;
+        if (!mayWait || overdue > 0 || waitingBytes > MOST_BYTES) {
             open();
+        } else if (unanswered == 0) {
+            ask();
+        } else if (!isNextPlanned) {
+            isNextPlanned = true;
+            loop.schedule(GAP_NANOS, () -> {
+                isNextPlanned = false;
+                ask();
+            });
         }
     }
 
@@ -47,40 +76,54 @@ final class NewsGate {
     }
 
     private void ask() {
-        if (isAsking || waiting.isEmpty()) {
-            return;
+        long arrived = admitted + waiting.size();
+        if (!waiting.isEmpty() && askedFor < arrived) {
+            askedFor = arrived;
+            new Question().ask();
         }
-        isAsking = true;
-        new Question().ask();
     }
 
     private void admitUpTo(long count, Runnable beforeEach) {
         while (admitted < count && !waiting.isEmpty()) {
             admitted++;
             beforeEach.run();
-            waiting.remove().run();
+            Packet packet = waiting.remove();
+            waitingBytes -= packet.bytes;
+            packet.take.run();
         }
     }
 
     private final class Question {
-        private final long earlierPackets = admitted + waiting.size();
-        private boolean isOver;
+        private final long earlierPackets = askedFor;
+        private final long askedNanos = loop.steadyNanos();
+        private boolean isOverdue;
 
         void ask() {
-            Loop.Timer patience = loop.schedule(PATIENCE_NANOS, () -> end(hearNews));
+            unanswered++;
+            Loop.Timer patience = loop.schedule(patienceNanos, this::giveUp);
             time.confirm(
                     loop,
                     () -> loop.execute(() -> {
                         patience.cancel();
-                        end(() -> {});
+                        answered();
                     }));
         }
 
-        private void end(Runnable beforeEach) {
-            if (!isOver) {
-                isOver = true;
-                admitUpTo(earlierPackets, beforeEach);
-                isAsking = false;
+        private void giveUp() {
+            isOverdue = true;
+            overdue++;
+            open();
+        }
+
+        private void answered() {
+            unanswered--;
+            overdue -= isOverdue ? 1 : 0;
+            patienceNanos = Math.clamp(
+                    Math.max(2 * (loop.steadyNanos() - askedNanos), patienceNanos - patienceNanos / 16),
+                    LEAST_PATIENCE_NANOS,
+                    MOST_PATIENCE_NANOS);
+            admitUpTo(earlierPackets, () -> {});
+            if (unanswered == 0) {
                 NewsGate.this.ask();
             }
         }

@@ -7,10 +7,12 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,33 @@ class BusyClocksTest {
                 .allSatisfy(ticks -> assertThat(ticks).isGreaterThan(1_500));
     }
 
+    @Test
+    void inRegionsOfTwoItsCallsWaitForOneCrossingAndHoldUpNoVat() {
+        start(World.plan().regions("east", "west", "south").nodesPerRegion(2).replicas(1), 0);
+        callEvery10Millis(50);
+        List<Integer> before = ticks();
+        Instant start = world.now();
+
+        List<Duration> waits = callEvery10Millis(400);
+
+        List<Integer> after = ticks();
+        long millis = Duration.between(start, world.now()).toMillis();
+        assertThat(List.of(after.get(0) - before.get(0), after.get(1) - before.get(1)))
+                .allSatisfy(ticks -> assertThat((long) ticks).isGreaterThan(millis * 3 / 4));
+        assertThat(waits).hasSize(400).allSatisfy(wait -> assertThat(wait).isLessThan(Duration.ofMillis(125)));
+    }
+
+    private List<Duration> callEvery10Millis(int calls) {
+        List<Duration> waits = new ArrayList<>();
+        for (int call = 0; call < calls; call++) {
+            Instant sent = world.now();
+            var _ = client.future(desk.id()).thenRun(() -> waits.add(Duration.between(sent, world.now())));
+            world.run(Duration.ofMillis(10));
+        }
+        world.run(Duration.ofMillis(300));
+        return waits;
+    }
+
     @ParameterizedTest
     @CsvSource({"1,0", "1,1", "3,0", "3,1"})
     void itsCallSeesTheTrueTimeAfterTwoNodesHaveSlept(int replicas, int kernel) {
@@ -109,12 +138,11 @@ class BusyClocksTest {
     }
 
     private void start(int replicas, int deskKernel) {
-        world = World.plan()
-                .regions("east")
-                .nodesPerRegion(6)
-                .replicas(replicas)
-                .delays(Duration.ofMillis(4), Duration.ofMillis(40))
-                .start();
+        start(World.plan().regions("east").nodesPerRegion(6).replicas(replicas), deskKernel);
+    }
+
+    private void start(Plan plan, int deskKernel) {
+        world = plan.delays(Duration.ofMillis(4), Duration.ofMillis(40)).start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
         desk = client.await(
