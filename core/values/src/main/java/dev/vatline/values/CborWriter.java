@@ -1,8 +1,11 @@
 package dev.vatline.values;
 
 import dev.vatline.base.Limits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -13,6 +16,8 @@ final class CborWriter {
 
     /** The most memory that it holds between uses. */
     private static final int KEPT_BYTES = 16 << 10;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private byte[] buffer = new byte[FIRST_BYTES];
     private int size;
@@ -83,6 +88,18 @@ final class CborWriter {
     void bytes(int major, byte[] bytes) {
         head(major, bytes.length);
         raw(bytes, 0, bytes.length);
+    }
+
+    /** As {@link #raw}, for a few bytes that have a word to spare after them. The JDK's copy takes longer to start than this does in all. */
+    void words(byte[] bytes, int from, int to) {
+        if (buffer.length - size < to - from + Long.BYTES) {
+            raw(bytes, from, to);
+            return;
+        }
+        for (int done = 0; done < to - from; done += Long.BYTES) {
+            WORDS.set(buffer, size + done, (long) WORDS.get(bytes, from + done));
+        }
+        size += to - from;
     }
 
     void raw(byte[] bytes, int from, int to) {

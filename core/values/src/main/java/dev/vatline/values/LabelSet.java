@@ -69,7 +69,7 @@ public final class LabelSet {
     }
 
     void write(int index, CborWriter out) {
-        out.raw(encoded, offsets[index], offsets[index + 1]);
+        out.words(encoded, offsets[index], offsets[index + 1]);
     }
 
     /** Up to eight bytes, the first of them lowest. */

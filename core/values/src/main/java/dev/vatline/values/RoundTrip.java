@@ -97,7 +97,9 @@ public final class RoundTrip {
 
     /** Throws a {@link ValueException} if not. Writing comes first, since it refuses a value that contains itself. */
     public static void require(@Nullable Object value, Shape shape, Scope scope) {
-        new RoundTrip(scope).check(value, shape);
+        if (!(shape instanceof Shape.Primitive)) {
+            new RoundTrip(scope).check(value, shape);
+        }
     }
 
     private void check(@Nullable Object value, Shape shape) {

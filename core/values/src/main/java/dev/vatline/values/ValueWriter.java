@@ -221,6 +221,12 @@ public final class ValueWriter {
         RecordType.of(record.getClass()).write(record, unknown, this);
     }
 
+    /** As {@link #value}, with no box to fetch from memory. */
+    public void number(long number) {
+        count();
+        out.number(number);
+    }
+
     /** Writes the first of some labels as a string. */
     public void label(LabelSet text) {
         count();

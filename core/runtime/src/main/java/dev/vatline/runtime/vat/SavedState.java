@@ -177,7 +177,7 @@ public final class SavedState {
 
     private static void writeHeader(LabelSet className, @Nullable String interfaceName, int version, ValueWriter out) {
         out.startList(USUAL_ITEMS);
-        out.value(version);
+        out.number(version);
         out.label(className);
         out.value(interfaceName);
     }
