@@ -20,6 +20,9 @@ import java.util.function.Consumer;
 
 /** Gathers a node's measurements from its loops. */
 final class LoadMonitor {
+    /** More than a node writes in the second between two looks at its disk. */
+    private static final long ROOMY_BYTES = 2L << 30;
+
     final ReplicaRoom fellows = new ReplicaRoom();
 
     private final Loop control;
@@ -30,6 +33,9 @@ final class LoadMonitor {
     private final Storage storage;
     private volatile DiskReport disk;
     private boolean isMeasuringDisk;
+
+    /** Whether the disk would limit no vat even with {@link #ROOMY_BYTES} less free. Turns then need not ask the system. */
+    private volatile boolean isRoomy;
 
     /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
     LoadMonitor(NodeEnvironment machine, Shards shards, boolean isOn) {
@@ -59,13 +65,17 @@ final class LoadMonitor {
 
     /** For a vat in a kernel that this node leads. Any thread may ask. */
     long defaultQuotaBytes(ReplicaSet seat) {
-        return Math.min(defaultQuotaBytes(), fellows.quotaBytes(seat.replicas()));
+        return Math.min(isRoomy ? Long.MAX_VALUE : defaultQuotaBytes(), fellows.quotaBytes(seat.replicas()));
     }
 
     /** Tells the other replicas of this node's kernels if its disk limits their vats. It is done once a second. */
     void shareRoom(Self self) {
         fellows.endPeriod();
-        long bytes = defaultQuotaBytes();
+        long freeBytes = storage.disk().freeBytes();
+        long totalBytes = storage.disk().totalBytes();
+        isRoomy = freeBytes > ROOMY_BYTES
+                && disk.defaultQuotaBytes(freeBytes - ROOMY_BYTES, totalBytes) == Long.MAX_VALUE;
+        long bytes = disk.defaultQuotaBytes(freeBytes, totalBytes);
         if (bytes == Long.MAX_VALUE) {
             return;
         }
