@@ -37,8 +37,10 @@ final class Scatter {
                 }
             }
             // Rows that are changed are in use, so a table that has more of those stays in memory.
-            List<SortedRows.Share> shares =
-                    surplusOfNewRows < LEAST_PAGES ? List.of() : resident.sharesOf(changes.subList(from, to));
+            if (surplusOfNewRows < LEAST_PAGES) {
+                continue;
+            }
+            List<SortedRows.Share> shares = resident.sharesOf(changes.subList(from, to));
             int[] pageBytes = shares.stream()
                     .filter(share -> share.changes().stream().anyMatch(change -> change.isFresh))
                     .mapToInt(share -> share.page().sizeBytes())
