@@ -104,6 +104,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
 | [What rows and turns still cost](what-rows-still-cost.md) | A shorter log for 4%, fetching ahead that gained nothing, and followers that apply less |
 | [The missed aims for processor time](missed-processor-aims.md) | Their figures and profile, small gains that real nodes did not show, and the steps that are left |
+| [A dense call in 0.6.0](turns-at-six.md) | Its profile, small gains, and the ideas that were weighed for turns and for the last commit |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Diversions](diversions.md) | Going round a cut between two regions, and copies in escrow |
@@ -133,6 +134,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 | [Many sleepers](clocks-of-many-sleepers.md) | Which clocks must confirm the time, and what cannot be told apart |
 | [A region whose clocks are all wrong](clocks-of-a-region.md) | Signs of sleep, and when another region confirms the time |
+| [Confirming the time for input](confirming-input.md) | Why clients' packets wait for the time, and not each batch or vat |
 
 ## Programs and clients
 

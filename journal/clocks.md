@@ -142,7 +142,7 @@ A machine that was suspended may see no sign of it. So a turn that **uses time**
 A call from another node brings that node's time, which is enough. After any other input, such as a client's, and every three seconds, the node must ask. While turns use the time, it [asks ahead](bugs/time-lapsed-under-steady-use.md).
 The vat then waits for one round trip to the nearest node, which also covers the calls that were queued for it. If the time was wrong, or the answer takes over a second, the turn runs again.
 In a region of four or more nodes it needs two answers. With too few nodes in reach the vat goes on waiting, and `status` says so. Other vats pay nothing.
-In such a region, a kernel whose turns use time 300 times a second asks before it takes a client's call, for at most 50 ms. So that call waits for the round trip, and those vats do not.
+In such a region, a kernel whose turns use time 300 times a second [asks before it takes a client's call](confirming-input.md), for at most 250 ms. So that call waits for the round trip, and those vats do not.
 
 | If | Then |
 |---|---|

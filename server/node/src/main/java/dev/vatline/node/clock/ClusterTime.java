@@ -15,6 +15,9 @@ public final class ClusterTime {
 
     static final int NO_NEWS = -1;
 
+    /** An answer that takes longer has met a fault. */
+    static final long PROMPT_MILLIS = 250;
+
     /** With no input, a node that has slept would otherwise run its timers on a stale time for ever. */
     private static final long CONFIRMED_MILLIS = 3_000;
 
@@ -36,6 +39,7 @@ public final class ClusterTime {
 
     private final AtomicLong dispelledDoubts = new AtomicLong();
     private volatile long confirmedUntilMillis;
+    private volatile long answerMillis;
 
     /** The latest of the doubts that came with news from outside, by how many nodes have passed that on unconfirmed. */
     private final AtomicLongArray lastNews = new AtomicLongArray(ClockPeers.MOST_NEIGHBOURS);
@@ -100,9 +104,18 @@ public final class ClusterTime {
         long earlier = doubts.get();
         confirmer.accept(() -> {
             confirmedUntilMillis = askedMillis + CONFIRMED_MILLIS;
+            long tookMillis = loop.elapsedMillis() - askedMillis;
+            if (tookMillis <= PROMPT_MILLIS) {
+                answerMillis = Math.max(tookMillis, answerMillis * 15 / 16);
+            }
             dispelledDoubts.accumulateAndGet(earlier, Math::max);
             then.run();
         });
+    }
+
+    /** About the longest that prompt answers have lately taken. */
+    long answerMillis() {
+        return answerMillis;
     }
 
     /** Comes before any input that may be from a later time than this node's. */

@@ -10,10 +10,8 @@ import java.util.Queue;
  * covers all the packets that came before it. See journal/confirming-input.md.
  */
 final class NewsGate {
-    /** Packets wait twice as long as answers have lately taken, within these bounds. */
-    private static final long LEAST_PATIENCE_NANOS = 50_000_000;
-
-    private static final long MOST_PATIENCE_NANOS = 250_000_000;
+    /** Packets wait twice as long as answers have lately taken, but no less than this, and no longer than a prompt answer can take. */
+    private static final long LEAST_PATIENCE_MILLIS = 50;
 
     /** While one question is unanswered, the next follows no sooner. */
     private static final long GAP_NANOS = 5_000_000;
@@ -40,7 +38,6 @@ final class NewsGate {
     private int overdue;
 
     private boolean isNextPlanned;
-    private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     /** It runs {@code hearNews} before each packet that goes in unconfirmed. */
     NewsGate(ClusterTime time, Loop loop, Runnable hearNews) {
@@ -95,12 +92,12 @@ final class NewsGate {
 
     private final class Question {
         private final long earlierPackets = askedFor;
-        private final long askedNanos = loop.steadyNanos();
         private boolean isOverdue;
 
         void ask() {
             unanswered++;
-            Loop.Timer patience = loop.schedule(patienceNanos, this::giveUp);
+            long millis = Math.clamp(2 * time.answerMillis(), LEAST_PATIENCE_MILLIS, ClusterTime.PROMPT_MILLIS);
+            Loop.Timer patience = loop.schedule(millis * 1_000_000, this::giveUp);
             time.confirm(
                     loop,
                     () -> loop.execute(() -> {
@@ -118,10 +115,6 @@ final class NewsGate {
         private void answered() {
             unanswered--;
             overdue -= isOverdue ? 1 : 0;
-            patienceNanos = Math.clamp(
-                    Math.max(2 * (loop.steadyNanos() - askedNanos), patienceNanos - patienceNanos / 16),
-                    LEAST_PATIENCE_NANOS,
-                    MOST_PATIENCE_NANOS);
             admitUpTo(earlierPackets, () -> {});
             if (unanswered == 0) {
                 NewsGate.this.ask();

@@ -71,7 +71,6 @@ class BusyClocksTest {
     @Test
     void inRegionsOfTwoItsCallsWaitForOneCrossingAndHoldUpNoVat() {
         start(World.plan().regions("east", "west", "south").nodesPerRegion(2).replicas(1), 0);
-        callEvery10Millis(50);
         List<Integer> before = ticks();
         Instant start = world.now();
 
