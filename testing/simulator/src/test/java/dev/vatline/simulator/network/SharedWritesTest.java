@@ -94,6 +94,21 @@ class SharedWritesTest {
                     / (double) carrying.size();
         }
 
+        /** Between the writes that carry one kernel's entries to its followers. */
+        Duration medianGapOfEntries() {
+            long[] nanos = writes.entrySet().stream()
+                    .filter(write -> write.getValue().stream().anyMatch(message -> hasEntries(message, 4)))
+                    .mapToLong(write -> write.getKey().nanos())
+                    .distinct()
+                    .sorted()
+                    .toArray();
+            long[] gaps = IntStream.range(1, nanos.length)
+                    .mapToLong(i -> nanos[i] - nanos[i - 1])
+                    .sorted()
+                    .toArray();
+            return Duration.ofNanos(gaps[gaps.length / 2]);
+        }
+
         private long countSyncs() {
             return new Operator(world, "east")
                     .status().nodes().stream()
@@ -154,6 +169,7 @@ class SharedWritesTest {
         Loaded eager = new Loaded(0, 200);
         Loaded sharing = new Loaded(16, 200);
         assertThat(sharing.syncs).isLessThan(eager.syncs / 2);
+        assertThat(sharing.medianGapOfEntries()).isEqualTo(Duration.ofMillis(16));
         assertThat(meanMillis(sharing.nearNanos) - meanMillis(eager.nearNanos)).isLessThan(3 * 16);
         assertThat(meanMillis(sharing.farNanos) - meanMillis(eager.farNanos)).isLessThan(HOPS * 16);
     }
@@ -184,6 +200,13 @@ class SharedWritesTest {
     private static boolean isAcknowledgment(PeerMessage message) {
         return message instanceof PeerMessage.Replication replication
                 && Packets.decode(replication.packet()) instanceof Message.Appended;
+    }
+
+    private static boolean hasEntries(PeerMessage message, int kernel) {
+        return message instanceof PeerMessage.Replication replication
+                && replication.group() == kernel
+                && Packets.decode(replication.packet()) instanceof Message.Append append
+                && !append.entries().isEmpty();
     }
 
     private static double meanMillis(List<CompletableFuture<Long>> nanos) {
