@@ -8,6 +8,7 @@ import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.EarlyPacketCounts;
 import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.Costs;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
@@ -22,6 +23,9 @@ class PeakRunAheadTest {
     private static final LogTuning SHORT_LOGS =
             new LogTuning(16 << 20, 8 << 20, 1 << 20, 1 << 20, LogTuning.DEFAULT.partBytes());
 
+    /** Batches are as large as at the real peak only if computing takes time. */
+    private static final Costs DENSE_COSTS = Costs.TWO_CORES.slowerBy(0.5);
+
     @ParameterizedTest
     @ValueSource(ints = {Versions.V6 - 1, Versions.V6})
     void noPacketBetweenNeighboursWaitsAtTheDensePeak(int version) {
@@ -30,6 +34,7 @@ class PeakRunAheadTest {
                         .spreadReplicas()
                         .clusterVersion(version)
                         .logTuning(SHORT_LOGS)
+                        .costs(DENSE_COSTS)
                         .tuning(Tuning.DEFAULT.withRunningAhead(true).withBalancing(false)),
                 1,
                 2,
