@@ -36,7 +36,7 @@ frame with an intact frame header anywhere after it is damage, and not a torn wr
 | First body (salt 0) | `vatline log`, format, group, salt, where the previous segment's frames end, the highest index in earlier segments, pledge |
 | Other bodies | Pledge, an index known to be committed, then entries, each after its index. An entry replaces any earlier one at its index, and all after that. |
 | Pledge | Term, vote plus one, and whether the replica has yet to recover from an empty or damaged disk |
-| Entry | Term, kind (one byte), payload. Kinds: 0 part of a batch, 1 end of a batch, 2 start of a term, 3 members |
+| Entry | Term, kind (one byte), payload. Kinds: 0 part of a batch, 1 end of a batch, 2 start of a term, 3 members, and from cluster version 6, 4 [tentative batch](final-marks.md) (the final mark, a note, the end of the batch) and 5 decision (the final mark) |
 | Batch | Writes, each a byte, the rest of the key and, except for a deletion, a value. The byte's low two bits are the kind (0 insert, 1 put, 2 delete, 3 patch), and the others say how many leading bytes, up to 31, the key shares with the one before. |
 | Patch | The length of the end that the old and new values share, then pairs: how many bytes stay in place, and the new bytes after them |
 | Members | The entry's index, voters, learners. A voter listed again among the learners shares its vote with the last voter. |

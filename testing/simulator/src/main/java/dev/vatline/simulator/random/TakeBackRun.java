@@ -91,7 +91,7 @@ public final class TakeBackRun {
                 .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))
                 .tuning(new Tuning(Settings.DEFAULT, 300, 60_000, 32, true, 100)
                         .withBalancing(false)
-                        .withSyncGapMillis(10 * new SplittableRandom(seed * 89).nextInt(3))
+                        .withSyncGapMillis(10L * new SplittableRandom(seed * 89).nextInt(3))
                         .withRunningAhead(true))
                 .clusterVersion(beginsOld ? Versions.V6 - 1 : Versions.V6)
                 .wrapKernels((id, rows, programs, settings) ->
