@@ -59,6 +59,8 @@ The log's storm has a second form too, whose leaders write tentative batches aga
 | A new leader counts the early batches that its rows lack | 7 |
 | Version 5 logs no new kind of entry | 2 |
 | A backlogged leader logs its decision | **None of 400**, since few runs fill a store. It has a named test. |
+| A flag in an undecided batch counts | Not tried, since it takes an abandonment too. It has a named test. |
+| A void is passed in one step | Not tried, since it takes an override too. It has a named test. |
 
 On six real processes under `spread`, 0.5.0's `chaos` made 55,569 calls with no violation. Meanwhile each node was restarted on this release, one went back and forth, the version was raised, and a region was killed. A node of 0.5.0 then refused its folder.
 

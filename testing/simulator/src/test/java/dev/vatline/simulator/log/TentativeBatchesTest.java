@@ -127,6 +127,23 @@ final class TentativeBatchesTest {
         group.await("room", () -> !leadership().isBacklogged());
     }
 
+    /** So many entries are due a checkpoint, and too few follow the place where that falls due for a second one. */
+    @Test
+    void noCheckpointEndsAmongVoidBatches() {
+        for (int batch = 0; batch < 34; batch++) {
+            commitTentative("a", 0);
+        }
+        Leadership next = replaceLeader();
+        long decisionIndex = group.leader().status().lastIndex() + 1;
+
+        next.tentative().keep(0);
+        group.run(1000);
+
+        assertThat(group.followers())
+                .allSatisfy(follower ->
+                        assertThat(follower.status().checkpointIndex()).isEqualTo(decisionIndex));
+    }
+
     private Leadership leadership() {
         return group.leader().leadership;
     }
