@@ -107,7 +107,7 @@ The step waits for all of its calls, so a slow one delays the start of its neigh
 | A keyed POST | 209, 250 | 190, 214 | 167, 208 | 190, 210 | 2 or 4; 2 or 4 |
 | The same with `--keys-in` | | 184, 193 | | 98, 106 | 4; 2 |
 
-A keyed POST to a near vat gained nothing without `--keys-in`, since its four crossings were already the least. It now has two more turns of the key's host before its answer, and the second reads the time.
+A keyed POST to a near vat gained nothing without `--keys-in`, and may have lost, since its four crossings were already the least. It now has two more turns of the key's host before its answer, and the second reads the time.
 Where a name's shard is in its vat's region, a lookup has no detour. That is so for over half of the benchmark's near vats, which is why their median was already low.
 
 Each change by itself, in crossings of the simulator:

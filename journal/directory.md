@@ -26,5 +26,7 @@ reaches its own vats, and the names that it was deployed to reach.
 **Measured** on three nodes with three replicas, from one client, while other work kept the machine's load average between 30 and
 50 on 32 cores: 30,000 vats in 8.8 s cold and 5.2 s warm, 300,000 in 57 s, and a list of 30,000 in 1.7 s.
 
+A POST can [leave the shard out](crossings.md#hints).
+
 **The shards do not grow with the cluster.** Their kernels move to new nodes like any other, but their number is fixed at the founding. Passing requests on from the old shard to a new one would keep their order, but leave a turn for each
 on the old one. Sending them straight there needs a cut-over that keeps each name's order, and moves keys, sessions' claims and steps under way, also during a backup or an `abandon`. Neither is built.
