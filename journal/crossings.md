@@ -134,4 +134,4 @@ A new holder's grant could list kernels in place of shards, which would spread i
 |---|---|
 | `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` | The shortest life of a ticket at its host is 90 s, where it was 60. It still checks both sides of the limit. |
 | `PlainCallTest` | It is now `CallAnswerTest`, after the class that has its methods. |
-| `RandomKeysTest`, and `KeyedPosts` in the random runs | They send most POSTs in the new way, and the rest as 0.5.0 does. Their checks are unchanged. |
+| `RandomKeysTest`, and `KeyedPosts` in the random runs | They send most POSTs in the new way, and the rest as 0.5.0 does. The random runs also send batches, and half of those that start at version 6 keep their keys in one region. Their checks are unchanged. |

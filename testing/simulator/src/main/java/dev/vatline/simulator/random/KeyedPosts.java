@@ -7,6 +7,12 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.SimulatedClient;
@@ -15,7 +21,9 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -58,6 +66,7 @@ final class KeyedPosts {
     private record Answer(Request request, String text) {}
 
     private static final String VAT = "till";
+    private static final String HOLDER = "poster";
     private static final String REUSED = "KeyReused";
     private static final int KEYS = 12;
     private static final int MOST_ACTS = 60;
@@ -66,7 +75,11 @@ final class KeyedPosts {
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
-    private final int shards;
+    private final Topology topology;
+
+    /** In half of the runs that start at cluster version 6, it keeps the ports' keys in one region. */
+    private final Grant grant;
+
     private final List<SimulatedClient> ports;
     private final List<Answer> answers = new ArrayList<>();
     private final ReusedName name;
@@ -76,10 +89,23 @@ final class KeyedPosts {
         this.world = world;
         dice = new SplittableRandom(setting.seed() * 89);
         kernels = world.kernelIds();
-        shards = world.map().directoryKernels();
+        topology = Topology.fixed(Collections.nCopies(world.map().directoryKernels(), ""));
+        grant = Grant.everything(HOLDER)
+                .withKeysIn(
+                        isRaised() && dice.nextBoolean()
+                                ? Optional.of(world.map()
+                                        .shardsIn(setting.regionNames().getLast()))
+                                : Optional.empty());
+        UnaryOperator<ClientOptions> ofPort = options;
+        if (grant.keyShards().isPresent()) {
+            var issue = new MetadataChange.Issue(new Token(HOLDER, Tokens.digest(HOLDER), grant));
+            world.await(world.operator("east").ask(new AdminRequest.Amend(issue)))
+                    .expect(AdminReply.Done.class);
+            ofPort = usual -> options.apply(usual).withToken(HOLDER);
+        }
         ports = List.of(
-                world.clientProcess("port-0", "east", options),
-                world.clientProcess("port-1", setting.regionNames().getLast(), options));
+                world.clientProcess("port-0", "east", ofPort),
+                world.clientProcess("port-1", setting.regionNames().getLast(), ofPort));
         Client first = ports.getFirst().client();
         first.await(first.create(VAT, Till.class, Blueprint.of(Cashier.class)));
         name = new ReusedName(
@@ -170,7 +196,7 @@ final class KeyedPosts {
     }
 
     private int shardOf(int key) {
-        return Math.floorMod(Topology.hash(textOf(key)), shards);
+        return grant.shardOfKey(textOf(key), topology);
     }
 
     private static String textOf(int key) {

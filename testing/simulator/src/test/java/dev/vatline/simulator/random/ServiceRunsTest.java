@@ -60,6 +60,11 @@ class ServiceRunsTest {
                 "kernel.vat.Turns$View", "takeRoot", code -> code.iconst_1().ireturn(), "a POST to a reused name");
     }
 
+    @Test
+    void theRunsFailIfARepeatInABatchIsTakenForNew() throws ReflectiveOperationException {
+        assertCaught("runtime.host.KeyedCalls", "isNew", code -> code.iconst_1().ireturn(), "a keyed POST got");
+    }
+
     private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)
             throws ReflectiveOperationException {
         LongFunction<String> without = new Ablation("dev.vatline." + className, method, body).copyOf(Symptom.class);
