@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One {@code POST /subscribers/NAME}. It acknowledges a reader's last batches and takes the next, as a worker of that service would. */
 public final class TopicPoll {
@@ -33,8 +34,6 @@ public final class TopicPoll {
     private static final int BODY_BYTES = 64 << 10;
     private static final int MOST_BATCHES = 64;
     private static final long LONGEST_WAIT_SECONDS = 20;
-    private static final Failure ONLY_TOPICS =
-            new Failure(Failure.Certainty.NOT_RUN, "UnknownMethod", "this service only reads topics", "gateway");
 
     private final SharedCall call;
     private final String subscriber;
@@ -52,19 +51,17 @@ public final class TopicPoll {
 
     private static CompletionStage<HttpReply> start(Request request, WebSessions sessions) {
         Map<?, ?> body = read(request.body().bytes());
-        if (!(Objects.requireNonNullElse(body.get("acknowledge"), List.of()) instanceof List<?> numbers
-                && numbers.stream().allMatch(number -> number instanceof Long whole && whole > 0)
-                && Objects.requireNonNullElse(body.get("wait"), LONGEST_WAIT_SECONDS) instanceof Long seconds
-                && seconds >= 0
-                && seconds <= LONGEST_WAIT_SECONDS)) {
+        long seconds = number(Objects.requireNonNullElse(body.get("wait"), LONGEST_WAIT_SECONDS), LONGEST_WAIT_SECONDS);
+        if (!(Objects.requireNonNullElse(body.get("acknowledge"), List.of()) instanceof List<?> numbers)) {
             throw malformed();
         }
+        Packed nothing = new Packed(Value.EMPTY.bytes(), List.of());
+        List<Report> reports = numbers.stream()
+                .map(each -> new Report(number(each, Long.MAX_VALUE), nothing, null, null, true))
+                .toList();
         var poll =
                 new TopicPoll(new SharedCall(request, sessions), request.path().substring(PATH.length()));
-        Packed nothing = new Packed(Value.EMPTY.bytes(), List.of());
-        poll.exchange(numbers.stream()
-                .map(number -> new Report((Long) number, nothing, null, null, true))
-                .toList());
+        poll.exchange(reports);
         Loop.Timer timer = request.loop().schedule(TimeUnit.SECONDS.toNanos(seconds), poll::endWait);
         return poll.call.reply().whenComplete((_, _) -> timer.cancel());
     }
@@ -94,7 +91,9 @@ public final class TopicPoll {
                 numbers.add(job.number());
                 events.addAll(batch.get().plain());
             } else {
-                refusals.add(new Report(job.number(), null, null, ONLY_TOPICS, true));
+                var refusal = new Failure(
+                        Failure.Certainty.NOT_RUN, "UnknownMethod", "this service only reads topics", "gateway");
+                refusals.add(new Report(job.number(), null, null, refusal, true));
             }
         }
         if (!numbers.isEmpty() || (isTimeUp && refusals.isEmpty())) {
@@ -118,6 +117,14 @@ public final class TopicPoll {
     private void reply(List<Long> numbers, List<Object> events) {
         String json = JsonValues.write(new TreeMap<>(Map.of("acknowledge", numbers, "events", events))) + "\n";
         call.reply().complete(HttpReply.of(200, HttpReply.JSON, json.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static long number(@Nullable Object json, long most) {
+        long number = json instanceof Integer || json instanceof Long ? ((Number) json).longValue() : -1;
+        if (number < 0 || number > most) {
+            throw malformed();
+        }
+        return number;
     }
 
     private static Map<?, ?> read(byte[] body) {

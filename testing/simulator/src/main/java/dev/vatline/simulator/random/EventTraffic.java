@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -145,7 +146,7 @@ final class EventTraffic {
             throw world.failure(
                     "a topic broke its promise: " + (violations.isEmpty() ? lags() : violations.getFirst()));
         }
-        SUBSCRIBERS.forEach(subscriber -> readers.get(subscriber).client().close());
+        SUBSCRIBERS.forEach(subscriber -> reader(subscriber).client().close());
         SUBSCRIBERS.forEach(subscriber -> client.await(client.end(subscriber), PATIENCE));
         client.close();
     }
@@ -179,7 +180,7 @@ final class EventTraffic {
         switch (dice.nextInt(12)) {
             case 0 -> {
                 String subscriber = anyOf(SUBSCRIBERS);
-                readers.get(subscriber).restart();
+                reader(subscriber).restart();
                 read(subscriber);
             }
             case 1, 2, 3, 4 ->
@@ -200,7 +201,7 @@ final class EventTraffic {
 
     private void read(String subscriber) {
         int failsOneIn = subscriber.equals("slow") ? 2 : 10;
-        var _ = readers.get(subscriber).client().subscribe(subscriber, Line.class, events -> {
+        var _ = reader(subscriber).client().subscribe(subscriber, Line.class, events -> {
             boolean fails = !isFinishing && dice.nextInt(failsOneIn) == 0;
             for (Event<Line> event : events.subList(0, fails ? dice.nextInt(events.size()) : events.size())) {
                 ledger.received(subscriber, event);
@@ -209,6 +210,10 @@ final class EventTraffic {
                 throw new IllegalStateException("the database is down");
             }
         });
+    }
+
+    private SimulatedClient reader(String subscriber) {
+        return Objects.requireNonNull(readers.get(subscriber));
     }
 
     private <T> T anyOf(List<T> choices) {

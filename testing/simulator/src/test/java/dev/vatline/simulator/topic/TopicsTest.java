@@ -176,13 +176,13 @@ class TopicsTest {
         String program = """
                 package app; import dev.vatline.api.*;
                 interface Source extends Remote { Promise<Void> sayItself(); }
-                record Line(%s) {}
+                record Line(COMPONENT) {}
                 class Vat extends Durable<Void> implements Source {
                   public Promise<Void> sayItself() { emit("news", new Line(5)); return Promise.done(); }
                 }""";
         for (Intent intent : List.of(Intent.DEPLOY, Intent.UPGRADE)) {
             byte[] jar = SourceJars.compile(
-                    program.formatted(intent == Intent.DEPLOY ? "long euros" : "long cents"), folder);
+                    program.replace("COMPONENT", intent == Intent.DEPLOY ? "long euros" : "long cents"), folder);
             client.await(client.frontDesk().deploy("app", jar, intent, Optional.empty()));
             client.await(client.getOrCreate(
                             "app", Source.class, Blueprint.of("app.Vat").fromProgram("app"))
