@@ -125,6 +125,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Trial restores](trial-restores.md) | A copy holds its services' calls until an operator releases them |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
+| [Callers](callers.md) | How a turn learns who asked, and why no request says so until a program asks |
+| [Topics and history](topics-and-history.md) | Entries in their vats, a log of pointers in each kernel, and subscribers as services |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Quotas](quotas.md) | How much a vat may save, and which versions of a program stay |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |

@@ -54,7 +54,9 @@ final class TopicsCase {
         TopicsCase reader = new TopicsCase(calls);
         Worker worker = client.subscribe(topic, Emitter.Line.class, reader::take);
         trial.time("read", () -> reader.allRead.orTimeout(10, TimeUnit.MINUTES).join());
+        trial.await(client.frontDesk().changeSubscriber(topic, topic, false));
         worker.stop().join();
+        trial.await(client.end(topic));
         trial.checkEqual(0, reader.misplaced, "entries that came too early");
     }
 

@@ -1,0 +1,44 @@
+# How a caller travels
+
+**Problem.** A vat could not learn who had asked. In a trial as a settlement network, an administrator's `fund` calls made money and left no trace, and no program could demand two approvers.
+But a call that uses none of this was to cost at most 2% more, and the main job is keyed chains of ten hops.
+
+**Decision.** A `Requester` (holder, key, and whether the call is direct) rides in a call's context and in a saved step. The session's kernel makes it from the connection's token, and a host adds a POST's key.
+No request is stamped until the metadata lists its holder. The first release of a jar that mentions `Caller` or `Recorded` lists everyone, and waits until every kernel that answers has that map.
+
+| Option | Verdict |
+|---|---|
+| Always carry it | Rejected. See the figures. |
+| Carry a short handle, and look the caller up when a turn asks | Rejected. `caller()` returns at once, so the turn would need a new wait, on a kernel that may be down. |
+| A small number for the holder | Rejected. The key is most of the bytes, and the numbers would need a table that outlives tokens and restores. |
+| Stamp only calls to vats that ask | Not possible. A pipelined call has no known target, and an upgrade can make any vat ask. |
+| Stamp the first hop, and drop it at a program that never asks | Rejected. A single call would still pay in every cluster, and a plain vat in the middle would silently lose the caller. |
+| An option on each token | Rejected. It would have to be off by default, so the administrator's call would again be the unknown one. |
+| **One list in the map, set by the first program that asks** | Chosen. A cluster with no such program has the same bytes as before. |
+
+## What it costs
+
+Bytes between nodes for each call, in the simulator: 1,000 chains of ten hops over nine kernels, with replicas in three regions, and the holder `admin`.
+
+| Chains a second | Key | No caller | With it | More |
+|---|---|---|---|---|
+| 100 | None | 1,120 | 1,148 | 2.5% |
+| 100 | A UUID | 1,157 | 1,336 | 15% |
+| 2,000 | None | 686 | 698 | 1.7% |
+| 2,000 | A UUID | 724 | 874 | 21% |
+
+One run each of `bench chain --spread --run-ahead --keyed --shape far --rate 100` gave 1,444 and 2,341 bytes. That machine was overloaded, and the gap has not been explained, so it needs a quiet run.
+
+**The aim of 2% is met only where no program asks.** Once one does, a keyed call that never reaches it pays too, unless an administrator leaves its holder off the list. Writing a UUID as 16 bytes would save about half, and is untried.
+
+## What carries one
+
+- **A step has the caller of the turn that saved it.** Taking that of whoever settles its promise would let a worker, or any holder of a resolver, lend a name to work that it never saw.
+- **Timers carry it too.** An expiry is part of a payment's story. The price is that a loop keeps its first caller.
+- **`isDirect`.** Without it, any vat that Ann calls could approve in her name, and one vat that two people call could be both approvers.
+- **An unknown caller throws.** An `Optional` was the first design. A set of those would count "unknown" as a second approver. It is no `Refusal`, so a step that meets it is parked and not lost.
+- **A service's vat and a host's timers drop it.** One turn of a service works for all its callers, and a key's timer lasts a day.
+
+## Checks
+
+`EventTraffic` demands the true holder, key and directness on every entry, in the random runs. `EventRunsTest` shows that they fail if a step forgets its caller, or if a vat's own call stays direct.

@@ -1,0 +1,58 @@
+# Topics, and history as one of them
+
+**Problem.** A feed has one object and one reader, so 30,000 accounts needed 30,000 readers, or a central vat. A settled payment had no history: `why` showed only its present row, and keys last a day.
+
+## Where entries are
+
+**Decision.** An entry is a row that its vat's id owns, among objects' rows. Quotas, backups and a move's live copy then needed only that one more owner. Each kernel has a log of pointers for each topic, and a subscriber is one position in it.
+So an entry costs the same for any number of subscribers, an idle vat costs nothing, and a lag is a subtraction.
+
+| Option | Why not |
+|---|---|
+| Send each entry to a topic's own vat, as a call | The order would be free. But one kernel would take every entry, and the emitter's quota would not slow it. |
+| Keep entries in the kernel's log, and leave them at a move | The vat's later entries would have to wait for another kernel's subscribers. |
+| A moved vat sends its entries to its birth kernel | It would depend on that kernel for ever, and a cut could refuse an entry. |
+| Positions in each vat, and a queue of ready vats for each subscriber | Each entry and each acknowledgement would write a row for each subscriber. |
+| Spaces of their own | A move's saved progress is an index into the list of spaces, which 0.5.0 shares. |
+| A hidden object in the vat | Surveys, collection and exports would each need an exception. |
+| Feeds on the same rows | A feed is a typed table of deployed programs, may hold promises, and is read by a method of theirs. It stays as it is. |
+
+**Moves.** The target appends one pointer for all that the vat has kept, and the head notes where this stay begins. Older pointers are void. Without that mark, a vat that came back would revive a pointer to entry 7 for a subscriber that had skipped 5 and 6 while it was away.
+Subscribers' positions do not move, so a quick subscriber gets again what a slow one has not passed.
+
+**Ends.** An ended vat is taken apart, but its own row sleeps until its entries have gone. That also holds up its kernel's retirement, and keeps a stale offer of a move from discarding the rows.
+
+## How they leave
+
+**Decision.** A subscriber is a service. Each kernel's host has one batch under way for it, and moves the position at the answer. Workers, posts, credentials, retries, `serve:` rights and held posts all came with that.
+An HTTP reader is a worker that keeps nothing between requests, since a service takes a final report from anyone. Entries leave only in ordinary calls, so one from a batch that is undone is never seen.
+The price is that each entry is also saved in the service's vat, and that a kernel gives one subscriber at most 2,000 entries for each round trip.
+
+Subscribers are listed at the topic's shard, and not in the map. A node's map can be stale, and it would then delete entries that a new subscriber was promised. A kernel keeps everything until it has had the list.
+A topic with no subscriber keeps its entries for the same reason.
+
+## History
+
+A recorded method puts a story's key beside the [caller](callers.md). The kernel, and not the program, emits a note of each turn under it, since a turn that fails has no acts. The topic's one subscriber files the notes at their key's shard.
+A story stops after 1,000 turns in a row, or a timer that sets itself again would be recorded for ever. An observer can read any row, so diagnosis blanks these. A note on its way to the shard is an ordinary message, which an observer can see while it waits, as it can the call itself.
+
+## Figures
+
+`bench sizes --only topics` makes 100,000 calls to vats that are picked by chance, first with no entry and then with one each, and then reads those. These are single runs with no warm-up, on four cores of an overloaded machine, so only the processor time of the three nodes says anything.
+
+| Vats | A call | A call that emits | Reading and deleting an entry |
+|---|---|---|---|
+| 1,000 | 311 µs, with the compiler's warm-up | 285 µs | 77 µs |
+| 100,000 | 175 µs | 299 µs | 66 µs |
+
+Reading does not grow with the number of vats. A million vats are `--scale 10`, which has not been run.
+
+## Checks
+
+`EventTraffic` runs in `vatline sim`: vats move, come back and end, while three subscribers fail, crash, come late and leave.
+`EventRunsTest` shows that the runs fail if a target offers nothing, if an ended vat does not wait, or if no turn is recorded. `EventsIT` reads the payment hub's events in all three ways on real nodes, through moves, an upgrade and a kill of every node.
+The random runs have no upgrade, restore or abandoned kernel beside topics. `TopicsTest`, `HistoryTest` and `LostTopicShardTest` have one case of each.
+
+## Changed tests
+
+None was loosened. `UuidsTest` moved with its class, and `PostingsIT` shares its way of starting a writer.
