@@ -51,7 +51,7 @@ A cut is still lost if every replica of one kernel is down, or has restarted fro
 
 A program can hear a result through one session and act on it through another. No stamp goes with that, so a kernel that cut late had the act, and one that
 cut early lacked its cause. Cutting at a client's first packet would not help, since the first kernel to cut may answer before the last has heard of the backup.
-Something must wait, and it is the least that can: from its cut until the request to confirm, a kernel keeps its packets for clients. Turns, commits and
+Something must wait, and it is the least that can: from its cut until the request to confirm, a kernel keeps the packets that its later batches have for clients. Turns, commits and
 calls between kernels go on. If that request takes three seconds, the clients go on and the backup fails. The surveys of `abandon` need none of this.
 
 ## Evidence

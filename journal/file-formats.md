@@ -63,3 +63,13 @@ The format (one byte), the contents, and their checksum. They are replaced by re
 | `kernel-N` | Parts. Each has its length and CRC-32C (four bytes each, big-endian), and a list of keys and values in ascending order. |
 | `manifest` | `vatline backup` and a line feed, this format, the rows' format, the backup's number, its time, the charter, and each kernel's size, count of rows and the SHA-256 of its parts' lists. Then the SHA-256 of all that. It is written last. |
 | `manifest-stopped` | The same, in its place, in a copy of one kernel that has lost history. Only that kernel has a file. |
+
+## Archive, format 1
+
+| Object | Contents |
+|---|---|
+| `cluster` | The cluster's name and id, as text. It alone is not encrypted. |
+| `full/CHAIN/N`, `log/CHAIN/N` | The SHA-256 of the object before it as stored (empty in the first), and then items. An item is a tag and a kernel, followed by rows (0), a batch's parts (1) or a cut's number (2). In a full copy, that number ends the kernel's rows. In a log, zero stands for the kernel's birth. |
+| `cuts/TIME_LOG_FULL_N` | A backup's manifest with no files, the number of the full copy's cut, and for each of the two chains its last segment's number and SHA-256. `N` is the first segment of the log that it needs. |
+
+A chain's name is the time at which it began and a random number. An encrypted object is Tink's hybrid ciphertext, with the object's name as its context, of the format (one byte) and the contents after their length.

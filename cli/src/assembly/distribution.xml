@@ -49,6 +49,28 @@
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
       <fileMode>0644</fileMode>
+      <excludes>
+        <exclude>software.amazon.awssdk:*</exclude>
+        <exclude>software.amazon.eventstream:*</exclude>
+        <exclude>org.reactivestreams:*</exclude>
+        <exclude>com.google.crypto.tink:*</exclude>
+        <exclude>com.google.code.gson:*</exclude>
+      </excludes>
+    </dependencySet>
+    <!-- Only archives need these, and the launcher keeps jars with this prefix off a node's class path. -->
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <outputFileNameMapping>archive-${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
+      <scope>runtime</scope>
+      <fileMode>0644</fileMode>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>software.amazon.awssdk:*</include>
+        <include>software.amazon.eventstream:*</include>
+        <include>org.reactivestreams:*</include>
+        <include>com.google.crypto.tink:*</include>
+        <include>com.google.code.gson:*</include>
+      </includes>
     </dependencySet>
     <!-- Nodes run RocksDB's library from here, so they need no folder that is both writable and executable. -->
     <dependencySet>

@@ -40,6 +40,12 @@ groups:
         expr: vatline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: warning }
         annotations: { summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Replace it in its file." }
+      - alert: VatlineBackupOld
+        # A node that was down knows only of an earlier cut.
+        expr: min by (job) (vatline_backup_age_seconds) > 300
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The archive has had no cut for five minutes. See the output of vatline archive follow." }
       - alert: VatlineConnectionOverloaded
         expr: vatline_overloaded_connections > 0
         for: 5m

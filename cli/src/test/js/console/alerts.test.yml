@@ -1,5 +1,18 @@
 rule_files: [../../../dist/alerts.yml]
 tests:
+  # The archiver stops after ten minutes. Node b was down, and knows only of an old cut.
+  - interval: 1m
+    input_series:
+      - { series: 'vatline_backup_age_seconds{job="vatline", instance="a"}', values: 30+0x10 90+60x20 }
+      - { series: 'vatline_backup_age_seconds{job="vatline", instance="b"}', values: 9000+60x31 }
+    alert_rule_test:
+      - { eval_time: 12m, alertname: VatlineBackupOld, exp_alerts: [] }
+      - eval_time: 20m
+        alertname: VatlineBackupOld
+        exp_alerts:
+          - exp_labels: { job: vatline, severity: critical }
+            exp_annotations:
+              summary: The archive has had no cut for five minutes. See the output of vatline archive follow.
   # The nodes of kernels 1 and 2 are lost after two minutes, and only kernel 2 is then abandoned.
   - interval: 1m
     input_series:

@@ -1,6 +1,7 @@
 package dev.vatline.cli;
 
 import dev.vatline.cli.admin.AbandonCommand;
+import dev.vatline.cli.admin.ArchiveCommand;
 import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
@@ -105,6 +106,7 @@ public final class Main {
             AbandonCommand.class,
             TokenCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
             RestoreCommand.class,
             ExportCommand.class,
             ChaosCommand.class,

@@ -21,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,7 +41,7 @@ public final class RestoreCommand implements Callable<Integer> {
             List<String> nodes,
             @Nullable String restored) {}
 
-    @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup.")
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup, or an archive.")
     private Path folder = Path.of("");
 
     @Parameters(
@@ -63,11 +64,20 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
+    @Mixin
+    private ArchivedCut cut = new ArchivedCut();
+
     private final Meter meter = new Meter(1);
 
     @Override
     public Integer call() throws IOException {
-        Restore restore = Restore.open(folder);
+        try (ArchivedCut.Opened backup = cut.open(folder)) {
+            restore(Restore.open(backup.folder()));
+        }
+        return 0;
+    }
+
+    private void restore(Restore restore) throws IOException {
         List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
         RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion);
         nodes.forEach(node -> rules.check(node.name(), node.founding(), node.origin()));
@@ -109,7 +119,6 @@ public final class RestoreCommand implements Callable<Integer> {
         } else {
             report(summary, restored);
         }
-        return 0;
     }
 
     private void report(BackupSummary summary, List<String> restored) {

@@ -156,6 +156,7 @@ public final class SimCommand implements Callable<Integer> {
             return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
         }
         Setting setting = cluster(ofSeed).withWideningMap();
+        setting = new SplittableRandom(ofSeed * 89).nextBoolean() ? setting.withArchive() : setting;
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
                 ? setting.withEvents().withServices()
                 : setting;

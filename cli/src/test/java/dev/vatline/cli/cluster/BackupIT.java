@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Follows docs/backup.md on real processes: backs up among payments, and restores in place and as the local cluster. */
 class BackupIT {
-    private static final int BANKS = 3;
+    static final int BANKS = 3;
     private static final long OPENING_CENTS = 1_000_000_000;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
@@ -80,6 +80,24 @@ class BackupIT {
     }
 
     private JsonNode backUpAmongPayments(Launcher vatline, LocalCluster cluster, Client client) throws Exception {
+        String to = connecting(cluster);
+        return amongPayments(client, () -> {
+            vatline.succeed("token create teller teller.token --names bank*" + to + cluster.tokenFile());
+            Launcher.Ran refused = vatline.run("backup saved" + to + "teller.token");
+            assertThat(refused.exitCode()).isOne();
+            assertThat(refused.output()).contains("no right to administer");
+            return vatline.succeed("backup saved --json" + to + cluster.tokenFile())
+                    .json();
+        });
+    }
+
+    /** The options of a command for this cluster, but for the token's file at their end. */
+    static String connecting(LocalCluster cluster) {
+        return " --connect " + cluster.node("eu-1").address() + " --authority "
+                + cluster.folder().resolve("authority.pem") + " --token-file ";
+    }
+
+    static <T> T amongPayments(Client client, Callable<T> work) throws Exception {
         EXAMPLES.deploy(client);
         List<Account> accounts = new ArrayList<>();
         for (int i = 0; i < BANKS; i++) {
@@ -101,15 +119,8 @@ class BackupIT {
                     }
                 },
                 Thread.ofVirtual()::start);
-        String to = " --connect " + cluster.node("eu-1").address() + " --authority "
-                + cluster.folder().resolve("authority.pem") + " --token-file ";
         try {
-            vatline.succeed("token create teller teller.token --names bank*" + to + cluster.tokenFile());
-            Launcher.Ran refused = vatline.run("backup saved" + to + "teller.token");
-            assertThat(refused.exitCode()).isOne();
-            assertThat(refused.output()).contains("no right to administer");
-            return vatline.succeed("backup saved --json" + to + cluster.tokenFile())
-                    .json();
+            return work.call();
         } finally {
             isDone.set(true);
             payments.get();
@@ -140,7 +151,7 @@ class BackupIT {
     }
 
     /** Once every payment that the backup caught in flight has arrived, the balances must add up. */
-    private static void audit(LocalCluster cluster) throws Exception {
+    static void audit(LocalCluster cluster) throws Exception {
         try (Client client = Client.connect(cluster.clientOptions("eu"))) {
             List<Bank> banks = IntStream.range(0, BANKS)
                     .mapToObj(i -> client.lookup("bank-" + i, Bank.class))
@@ -159,7 +170,7 @@ class BackupIT {
         }
     }
 
-    private static void await(Callable<Boolean> condition) throws Exception {
+    static void await(Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {
             Thread.sleep(100);
         }

@@ -22,12 +22,16 @@ public record Launcher(Path script, Path folder) {
         return new Launcher(Path.of(System.getProperty("vatline.launcher")), folder);
     }
 
-    Ran run(String line) throws IOException, InterruptedException {
+    ProcessBuilder command(String line) {
         List<String> command = new ArrayList<>(List.of(script.toString()));
         command.addAll(List.of(line.split(" ", 0)));
         var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
         builder.environment().put("VATLINE_STATE", folder.toString());
-        Process process = builder.start();
+        return builder;
+    }
+
+    Ran run(String line) throws IOException, InterruptedException {
+        Process process = command(line).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         return new Ran(process.waitFor(), output);
     }

@@ -128,6 +128,7 @@ final class MadeUpCluster {
                 new VersionReport(Versions.V5, Versions.V5),
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 

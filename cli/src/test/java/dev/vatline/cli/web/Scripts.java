@@ -49,7 +49,7 @@ public final class Scripts {
         }
     }
 
-    static Optional<Path> find(String... names) {
+    public static Optional<Path> find(String... names) {
         return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
                 .flatMap(folder -> Stream.of(names).map(name -> Path.of(folder, name)))
                 .filter(Files::isExecutable)

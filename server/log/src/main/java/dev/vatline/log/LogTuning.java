@@ -7,7 +7,7 @@ package dev.vatline.log;
  * @param checkpointBytes log that may pass between checkpoints, which is what a restart replays; up to three times this
  *     with many resident rows
  * @param segmentBytes the size at which the log moves on to a new file
- * @param retainedBytes log kept before the checkpoint, so that a replica that was away needs no snapshot
+ * @param retainedBytes log kept before the checkpoint, so that a replica that was away needs no snapshot, and an archive has no gap
  * @param partBytes the pieces into which a batch or a snapshot is cut; a packet is at most about twice this
  */
 public record LogTuning(long overlayBytes, long checkpointBytes, long segmentBytes, long retainedBytes, int partBytes) {
@@ -21,6 +21,10 @@ public record LogTuning(long overlayBytes, long checkpointBytes, long segmentByt
         long overlayBytes = Math.clamp(heapBytes / 16 / Math.max(1, replicas), 1L << 20, 64L << 20);
         return new LogTuning(
                 overlayBytes, DEFAULT.checkpointBytes, DEFAULT.segmentBytes, DEFAULT.retainedBytes, DEFAULT.partBytes);
+    }
+
+    public LogTuning retaining(long bytes) {
+        return new LogTuning(overlayBytes, checkpointBytes, segmentBytes, bytes, partBytes);
     }
 
     /** Heap for the rows that stay in memory after a checkpoint; up to twice this while one is being written. */

@@ -149,6 +149,13 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void tail(Consumer<LogTail> reader) {
+        if (phase instanceof Serving(Member member)) {
+            scope.run(() -> reader.accept(member.tail()));
+        }
+    }
+
+    @Override
     public DesiredMembers wishes() {
         return context.wishes();
     }

@@ -142,6 +142,9 @@ public interface Replica {
     /** Shows a reader the rows that it has now, which may be behind or uncommitted. It does nothing until it is past the gate. */
     void peek(Consumer<Rows> reader);
 
+    /** Shows a reader its committed entries. It does nothing until it is past the gate. */
+    void tail(Consumer<LogTail> reader);
+
     /** What its node asks of it. It acts on a change at its next tick. */
     DesiredMembers wishes();
 

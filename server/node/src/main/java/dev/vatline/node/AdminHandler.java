@@ -6,12 +6,15 @@ import static dev.vatline.node.admin.AdminReply.Unavailable.NOT_HERE;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.LogTail;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.PagedAnswer;
+import dev.vatline.node.archive.ArchiveNote;
+import dev.vatline.node.archive.LogRequests;
 import dev.vatline.node.auditlog.AuditCopier;
 import dev.vatline.node.auditlog.DecisionCopier;
 import dev.vatline.node.auditlog.KernelChanges;
@@ -48,13 +51,17 @@ record AdminHandler(
         OverrideEntries overrides,
         DecisionCopier decisions,
         Denials denials,
+        ArchiveNote archived,
+        LoadMonitor load,
         VatLog vatLog,
         Consumer<Consumer<NodeReport>> reports) {
     private static final int SAMPLED_REQUESTS = 10;
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
     void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {
-        if (request instanceof AdminRequest.Copy || request instanceof AdminRequest.ResumeCopy) {
+        if (request instanceof AdminRequest.Copy
+                || request instanceof AdminRequest.ResumeCopy
+                || request instanceof AdminRequest.OfArchiver) {
             answer(request, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
         } else {
             router.handle(request, who, reply);
@@ -86,6 +93,13 @@ record AdminHandler(
             case AdminRequest.Deny deny -> denials.add(deny, reply);
             case AdminRequest.Scan scan -> scan(scan, reply);
             case AdminRequest.ResumeCopy copy -> withCuts(copy.kernel(), reply, cuts -> cuts.take(copy, reply));
+            case AdminRequest.ReadLog read ->
+                withTail(
+                        read.kernel(),
+                        tail -> LogRequests.answer(read, tail, !load.disk().isNearlyFull()),
+                        reply);
+            case AdminRequest.FindMark find -> withTail(find.kernel(), tail -> LogRequests.answer(find, tail), reply);
+            case AdminRequest.Archived(Optional<Long> cutMillis) -> archived.take(cutMillis, reply);
             case AdminRequest.ResumeScan scan -> resume(scan, reply);
             case AdminRequest.Collect(int kernel, long[] objects) ->
                 count(kernel, leader -> leader.collect(objects), reply);
@@ -306,6 +320,18 @@ record AdminHandler(
             } else {
                 action.accept(cuts);
             }
+        });
+    }
+
+    private void withTail(int kernel, Function<LogTail, AdminReply> work, Consumer<AdminReply> reply) {
+        NodeLoop shard = shards.of(kernel);
+        shard.loop.execute(() -> {
+            var answer = new CompletableFuture<AdminReply>();
+            ReplicaHost host = shard.replicas.get(kernel);
+            if (host != null && kernel != ClusterMetadata.KEEPERS) {
+                host.tail(tail -> answer.complete(work.apply(tail)));
+            }
+            reply.accept(answer.getNow(LogRequests.NO_REPLICA));
         });
     }
 

@@ -14,6 +14,7 @@ import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.archive.ArchiveNote;
 import dev.vatline.node.auditlog.AuditCopier;
 import dev.vatline.node.auditlog.AuditedRequests;
 import dev.vatline.node.auditlog.DecisionCopier;
@@ -91,6 +92,7 @@ public final class Node implements Acceptor {
     private final AdminRouter adminRouter;
     private final OverrideEntries overrides;
     private final AuditCopier auditCopier;
+    private final ArchiveNote archived;
     private final AdminHandler adminHandler;
     private final ClientAcceptor clients;
     private final ClusterTime time;
@@ -148,8 +150,18 @@ public final class Node implements Acceptor {
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::metadataChanged));
         var decisions = new DecisionCopier(
                 firstLoop, self, adminRouter, kernel -> shards.of(kernel).loop, () -> time.nowMillis(firstLoop));
+        archived = new ArchiveNote(firstLoop, machine.storage());
         adminHandler = new AdminHandler(
-                self, shards, adminRouter, overrides, decisions, denials, opener.vatLog(), this::report);
+                self,
+                shards,
+                adminRouter,
+                overrides,
+                decisions,
+                denials,
+                archived,
+                load,
+                opener.vatLog(),
+                this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, hasPast(), this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -307,8 +319,10 @@ public final class Node implements Acceptor {
         shards.<NodeReport>ask(
                 (shard, done) ->
                         done.accept(shard.report(time, machine.usage().get(), hasPast(), load.disk(), skippedSearch)),
-                parts -> then.accept(
-                        parts.stream().reduce(NodeReport::plus).orElseThrow().onFolder(map.folderId())));
+                parts -> then.accept(parts.stream()
+                        .reduce(NodeReport::plus)
+                        .orElseThrow()
+                        .onFolder(map.folderId(), archived.report())));
     }
 
     /** Puts a request to the cluster for an operator whose token has been checked. Any thread may ask. */

@@ -239,6 +239,7 @@ final class NodeLoop implements PeerRouter.Listener {
                         Optional.of(clients.tokensOfOlderClients())),
                 skippedSearch,
                 Optional.ofNullable(keeper).map(MapLeader::nodesOnNewFolders),
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.vatline.kernel.Backlog;
+import dev.vatline.node.admin.ArchiveReport;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.VersionReport;
@@ -49,6 +50,11 @@ class NodeMetricsTest {
         for (long micros = 50; micros <= 4_096_000; micros += 1 + micros / 1_000) {
             assertThat(CommitBuckets.middleMicros(CommitBuckets.of(micros))).isCloseTo(micros, withinPercentage(5));
         }
+    }
+
+    @Test
+    void aBackupsAgeIsInSeconds() {
+        assertThat(write(List.of(), _ -> true).lines()).contains("vatline_backup_age_seconds 90");
     }
 
     @Test
@@ -102,7 +108,8 @@ class NodeMetricsTest {
                         new VersionReport(4, 4),
                         Optional.empty(),
                         Optional.empty(),
-                        Optional.empty()),
+                        Optional.empty(),
+                        Optional.of(new ArchiveReport(1, 90_000))),
                 mayName,
                 out);
         return out.toString();

@@ -133,8 +133,11 @@ public final class Applier {
         return bytes;
     }
 
+    /** A bare mark wants none. */
     private void takeView(long cut) {
-        finish();
-        cuts.accept(cut, store.view());
+        if (cut >= 0) {
+            finish();
+            cuts.accept(cut, store.view());
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,17 @@ public final class OfflineRows implements Rows, Checkpoint {
 
     /** Applies a batch from a replica's log. */
     public void apply(List<byte[]> parts) {
+        apply(parts, _ -> true);
+    }
 
+    /** The same, for some keys only. */
+    public void apply(List<byte[]> parts, Predicate<byte[]> isWanted) {
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
             Cell cell = reader.next();
             byte[] key = cell.detachedKey();
+            if (!isWanted.test(key)) {
+                continue;
+            }
             if (cell.isPatch) {
                 BatchApplier.resolve(cell, new Cell(key, get(key), false), new Encoder());
             }

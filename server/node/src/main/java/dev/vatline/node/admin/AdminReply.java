@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.Page;
+import dev.vatline.log.LogTail;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.metadata.ClusterMetadata;
@@ -100,6 +101,9 @@ public sealed interface AdminReply {
 
     /** What a kernel's next rows say of its objects. Parts are numbered from one, and the last has no rows. */
     record Scanned(long number, int rows, List<GraphFact> facts) implements AdminReply {}
+
+    /** The next committed entries of a kernel's log. */
+    record Logged(LogTail.Page page) implements AdminReply {}
 
     record Chartered(ClusterMetadata metadata) implements AdminReply {}
 

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
+import dev.vatline.log.LogTail;
 import dev.vatline.node.access.Denial;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.peer.Records;
@@ -132,7 +133,9 @@ public sealed interface AdminRequest {
             /** In place of {@link #PREPARE}, has the kernel tell its clients nothing from its cut until it confirms. */
             PREPARE_HOLDING,
             /** In place of the first three, for a kernel that has lost history. Its rows are part of no cut. */
-            OPEN_STOPPED
+            OPEN_STOPPED,
+            /** As {@link #PREPARE_HOLDING}, but the cut is only marked in the log, and no rows are kept. From version 6. */
+            PREPARE_MARKING
         }
     }
 
@@ -188,6 +191,22 @@ public sealed interface AdminRequest {
 
     /** As {@link ResumeCopy}, for {@link AdminReply.Scanned}. It is passed on, and the replica on this node answers. */
     record ResumeScan(int kernel, int node, long search, long rowsBefore) implements AdminRequest {}
+
+    /** A request of an archiver, for the node that gets it. It is not passed on. From version 6. */
+    sealed interface OfArchiver extends AdminRequest {}
+
+    /** Has a replica keep its log from a place on for a while. Gets {@link AdminReply.Logged}, if entries are wanted. */
+    record ReadLog(int kernel, long reader, LogTail.Place after, boolean wantsEntries) implements OfArchiver {}
+
+    /** Gets {@link AdminReply.Logged}, with no entries and the place after a cut's mark. */
+    record FindMark(int kernel, long cut) implements OfArchiver {}
+
+    /**
+     * Says how far the cluster is archived.
+     *
+     * @param cutMillis the time of the last cut that is stored, or zero if none is yet. Empty if archiving has ended on purpose.
+     */
+    record Archived(Optional<Long> cutMillis) implements OfArchiver {}
 
     default byte[] encode() {
         return Records.write(AdminRequest.class, this, new Encoder()).finish();

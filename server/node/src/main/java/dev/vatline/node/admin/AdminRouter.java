@@ -112,7 +112,7 @@ public final class AdminRouter {
                                 .filter(node -> deny.nodes().contains(self.nameOf(node)))
                                 .toList(),
                         answers -> reply.accept(AdminReply.Denied.merge(answers)));
-            case AdminRequest.Copy _, AdminRequest.ResumeCopy _ ->
+            case AdminRequest.Copy _, AdminRequest.ResumeCopy _, AdminRequest.OfArchiver _ ->
                 reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(MetadataChange amendment) -> amend(amendment, who, reply);
             case AdminRequest.Propose _,

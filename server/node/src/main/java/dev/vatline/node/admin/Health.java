@@ -315,6 +315,7 @@ public final class Health {
                         fullDisks(),
                         newFolders().filter(_ -> !wantsMoves()),
                         skippedSearches(),
+                        ArchiveReport.notice(reports).stream(),
                         new UpgradeProgress(reports).notice().stream(),
                         new UpgradeProgress(reports).olderClients().stream(),
                         new ZoneWarnings(reports).notices().stream(),

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param skippedSearch why its last search for cycles was not whole, if it leads the map
  * @param newFolders the nodes whose data folders an operator has yet to accept, if it leads the map
  * @param folder the id of its data folder, once that is saved
+ * @param archive what an archiver last told it, unless the cluster has none
  */
 public record NodeReport(
         int node,
@@ -36,13 +37,14 @@ public record NodeReport(
         VersionReport versions,
         Optional<String> skippedSearch,
         Optional<List<Integer>> newFolders,
-        Optional<Long> folder) {
+        Optional<Long> folder,
+        Optional<ArchiveReport> archive) {
     /** Frames have waited for {@link #SECONDS} or more, and their receiver has acknowledged none. Or that waits for one which an override gave up. */
     public record StalledLink(int from, int to) {
         public static final int SECONDS = 5;
     }
 
-    public NodeReport onFolder(Optional<Long> id) {
+    public NodeReport onFolder(Optional<Long> id, Optional<ArchiveReport> archived) {
         return new NodeReport(
                 node,
                 mapVersion,
@@ -60,7 +62,8 @@ public record NodeReport(
                 versions,
                 skippedSearch,
                 newFolders,
-                id);
+                id,
+                archived);
     }
 
     /** Adds the report of another of the same node's loops. */
@@ -83,6 +86,7 @@ public record NodeReport(
                 versions.plus(other.versions),
                 skippedSearch,
                 newFolders.or(other::newFolders),
-                folder.or(other::folder));
+                folder.or(other::folder),
+                archive.or(other::archive));
     }
 }

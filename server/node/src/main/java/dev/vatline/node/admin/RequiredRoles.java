@@ -28,6 +28,7 @@ public final class RequiredRoles {
                     AdminRequest.Break _,
                     AdminRequest.Copy _,
                     AdminRequest.ResumeCopy _,
+                    AdminRequest.Archived _,
                     AdminRequest.OverrideGate _ -> Role.OPERATE;
             case AdminRequest.Amend(MetadataChange amendment) -> of(amendment);
             default -> Role.ADMINISTER;

@@ -36,7 +36,11 @@ public final class AheadRows {
     }
 
     public static boolean owns(Rows.Row row) {
-        return row.key()[0] == SPACE;
+        return owns(row.key());
+    }
+
+    public static boolean owns(byte[] key) {
+        return key[0] == SPACE;
     }
 
     long lastEarly(long term) {

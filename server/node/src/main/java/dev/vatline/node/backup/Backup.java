@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
@@ -59,16 +60,35 @@ public final class Backup implements Snapshot.Reader<Manifest> {
     public static Manifest take(
             AdminClient admin, Waiter waiter, Path path, long random, Instant now, Progress progress) {
         BackupFolder folder = BackupFolder.create(path, BackupFolder.MANIFEST);
-        BiFunction<Long, ClusterMetadata, Snapshot.Reader<Manifest>> writers = (id, metadata) -> {
-            if (!metadata.map().unrepaired().isEmpty()) {
-                throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
-            }
-            return new Backup(id, metadata, readAuditLog(admin, waiter, metadata), folder, now, progress);
-        };
+        BiFunction<Long, ClusterMetadata, Snapshot.Reader<Manifest>> writers = (id, metadata) -> new Backup(
+                id, metadata, describe(admin, waiter, id, now, metadata).auditLog(), folder, now, progress);
         try {
             return Snapshot.take(admin, waiter, random, Step.PREPARE_HOLDING, writers, folder::discard);
         } catch (BackupException | UncheckedIOException e) {
             throw new BackupException("no backup was made: " + e.getMessage());
+        }
+    }
+
+    /** The manifest of a cut that has just been made, but for its files. */
+    public static Manifest describe(
+            AdminClient admin, Waiter waiter, long id, Instant started, ClusterMetadata metadata) {
+        if (!metadata.map().unrepaired().isEmpty()) {
+            throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
+        }
+        return new Manifest(
+                id, started, metadata, List.of(), metadata.clusterVersion(), readAuditLog(admin, waiter, metadata));
+    }
+
+    /** Writes a backup of a cut whose rows come from elsewhere. If that fails, nothing is left in the folder. */
+    public static void write(Path path, Manifest cut, Consumer<Snapshot.Reader<Manifest>> rows) {
+        BackupFolder folder = BackupFolder.create(path, BackupFolder.MANIFEST);
+        try (Backup backup =
+                new Backup(cut.id(), cut.metadata(), cut.auditLog(), folder, cut.started(), (_, _, _) -> {})) {
+            rows.accept(backup);
+            var _ = backup.finish();
+        } catch (RuntimeException e) {
+            folder.discard();
+            throw e;
         }
     }
 

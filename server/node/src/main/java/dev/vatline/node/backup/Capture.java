@@ -8,8 +8,8 @@ import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * recorded, because a sender's rows keep each frame until it is acknowledged.
  *
  * <p>A client can hear a result through one session and act on it through another, and carries no stamp. So a kernel that
- * has cut tells its clients nothing until all have.
+ * has cut tells its clients nothing of its later batches until all have.
+ *
+ * <p>An archiver's cut is <em>bare</em>: it is only marked in the log, and no replica keeps its rows. So it can be made while another
+ * cut is being read.
  *
  * <p>None of this is stored, so a new leader would not stamp. That is why each kernel confirms, after all have cut, that
  * it has had one leader throughout. From then on the cut needs no leader, and is with each replica's {@link CutKeeper}.
@@ -43,13 +46,15 @@ public final class Capture {
 
     private final Loop loop;
     private final CutKeeper cuts;
-    private LongConsumer markInLog = _ -> {};
+    private @Nullable Leadership leadership;
     private long backup = NONE;
     private long lastConfirmed = NONE;
     private long heardNanos;
+    private boolean hasCut;
     private @Nullable View view;
     private List<Integer> absent = List.of();
     private boolean isSearch;
+    private boolean isBare;
     private boolean withholds;
     private @Nullable Runnable resumeClients;
     private @Nullable Consumer<AdminReply> waiting;
@@ -59,19 +64,19 @@ public final class Capture {
         this.cuts = cuts;
     }
 
-    public void lead(Leadership leadership) {
-        markInLog = leadership::markCut;
+    public void lead(Leadership begun) {
+        leadership = begun;
     }
 
     /** Gives up a cut that has not been confirmed. */
     public void stopLeading() {
-        markInLog = _ -> {};
+        leadership = null;
         end();
     }
 
     /** What this kernel's packets must carry now. */
     public long stamp() {
-        return view == null ? NONE : backup;
+        return hasCut ? backup : NONE;
     }
 
     /**
@@ -79,39 +84,42 @@ public final class Capture {
      * on what another did after its cut. So a search fails if one of those is heard too soon.
      */
     public void meet(int sender, long stamp, KernelDriver driver) {
-        if (view == null && !absent.isEmpty() && absent.contains(sender)) {
+        if (!hasCut && !absent.isEmpty() && absent.contains(sender)) {
             end();
         }
         meet(stamp, driver);
     }
 
     private void meet(long stamp, KernelDriver driver) {
-        if (stamp != NONE && stamp == backup && view == null) {
-            if (withholds && resumeClients == null) {
-                withhold(driver);
-            }
-            driver.cut(rows -> {
-                view = rows;
-                markInLog.accept(stamp);
+        if (stamp != NONE && stamp == backup && !hasCut) {
+            driver.cut(() -> {
+                Leadership log = Objects.requireNonNull(leadership);
+                hasCut = true;
+                view = isBare ? null : log.view();
+                log.markCut(isBare ? -stamp : stamp);
+                if (withholds) {
+                    withhold(driver);
+                }
             });
         }
     }
 
-    /** Takes a step of a backup. A search for cycles gives way to one at once. */
+    /** Takes a step of a backup. A search for cycles gives way to one at once, and a bare cut to one with rows. */
     public void take(AdminRequest.Copy request, KernelDriver driver, Consumer<AdminReply> reply) {
-        if (isStart(request.step()) && isSearch) {
+        boolean keepsRows = isStart(request.step()) && request.step() != Step.PREPARE_MARKING;
+        if ((isStart(request.step()) && isSearch) || (keepsRows && isBare)) {
             end();
         }
-        if (isStart(request.step()) && cuts.isScanned()) {
+        if (keepsRows && cuts.isScanned()) {
             cuts.end();
         }
         step(request, driver, reply);
     }
 
     /** Opens a {@link StoppedCopy}, on a leader that runs no kernel and writes nothing. */
-    public void takeStopped(AdminRequest.Copy request, Leadership leadership, Consumer<AdminReply> reply) {
+    public void takeStopped(AdminRequest.Copy request, Leadership stopped, Consumer<AdminReply> reply) {
         if (request.step() == Step.OPEN_STOPPED) {
-            cuts.keep(new KeptCut(request.backup(), leadership.view()), true);
+            cuts.keep(new KeptCut(request.backup(), stopped.view()), true);
             reply.accept(DONE);
         } else {
             reply.accept(new AdminReply.Refused("it has stopped"));
@@ -144,19 +152,26 @@ public final class Capture {
     }
 
     private static boolean isStart(Step step) {
-        return step == Step.PREPARE || step == Step.PREPARE_HOLDING || step == Step.OPEN_STOPPED;
+        return step == Step.PREPARE
+                || step == Step.PREPARE_HOLDING
+                || step == Step.OPEN_STOPPED
+                || step == Step.PREPARE_MARKING;
     }
 
     private void step(AdminRequest.Copy request, KernelDriver driver, Consumer<AdminReply> reply) {
         if (isStart(request.step())) {
-            if (cuts.isBusy() || (backup != NONE && loop.steadyNanos() - heardNanos < YIELD_NANOS)) {
+            boolean isMarking = request.step() == Step.PREPARE_MARKING;
+            if ((cuts.isBusy() && !isMarking) || (backup != NONE && loop.steadyNanos() - heardNanos < YIELD_NANOS)) {
                 reply.accept(new AdminReply.Refused(BUSY));
                 return;
             }
             end();
-            cuts.end();
+            if (!isMarking) {
+                cuts.end();
+            }
             backup = request.backup();
-            withholds = request.step() == Step.PREPARE_HOLDING;
+            isBare = isMarking;
+            withholds = isMarking || request.step() == Step.PREPARE_HOLDING;
         }
         if (request.step() == Step.CONFIRM
                 && request.backup() == lastConfirmed
@@ -169,10 +184,10 @@ public final class Capture {
             return;
         }
         switch (request.step()) {
-            case PREPARE, PREPARE_HOLDING, KEEP -> reply.accept(DONE);
+            case PREPARE, PREPARE_HOLDING, PREPARE_MARKING, KEEP -> reply.accept(DONE);
             case CUT -> {
                 meet(backup, driver);
-                reply.accept(view == null ? new AdminReply.Refused("it has stopped") : DONE);
+                reply.accept(hasCut ? DONE : new AdminReply.Refused("it has stopped"));
             }
             case OPEN_STOPPED -> {
                 meet(backup, driver);
@@ -209,6 +224,8 @@ public final class Capture {
             view.close();
         }
         view = null;
+        hasCut = false;
+        isBare = false;
         isSearch = false;
         absent = List.of();
         backup = NONE;
@@ -235,22 +252,24 @@ public final class Capture {
     }
 
     private void confirm(int kernel, KernelDriver driver, Consumer<AdminReply> reply) {
-        View cut = view;
-        if (cut == null || waiting != null) {
+        if (!hasCut || waiting != null) {
             reply.accept(new AdminReply.Refused("it was asked to confirm out of turn"));
             return;
         }
-        KeptCut confirmed = new KeptCut(backup, cut);
-        if (isSearch) {
+        KeptCut confirmed = view == null ? null : new KeptCut(backup, view);
+        if (confirmed != null && isSearch) {
             var _ = confirmed.scanAs(kernel);
         }
         waiting = reply;
         resumeClients();
         driver.confirm(() -> {
-            if (cut.equals(view)) {
-                cuts.keep(confirmed, true);
+            if (reply.equals(waiting)) {
+                if (confirmed != null) {
+                    cuts.keep(confirmed, true);
+                }
                 lastConfirmed = backup;
                 backup = NONE;
+                hasCut = false;
                 view = null;
                 answer(DONE);
             }

@@ -61,7 +61,7 @@ public final class CutKeeper {
                 cut.readNext(reply);
             }
             case KEEP, END -> reply.accept(new AdminReply.Done());
-            case PREPARE, PREPARE_HOLDING, OPEN_STOPPED, CUT, CONFIRM -> {
+            case PREPARE, PREPARE_HOLDING, PREPARE_MARKING, OPEN_STOPPED, CUT, CONFIRM -> {
                 return false;
             }
         }

@@ -56,7 +56,7 @@ public record Manifest(
         return kernels.stream().mapToLong(KernelFile::rows).sum();
     }
 
-    byte[] encode() {
+    public byte[] encode() {
         Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(rowFormat);
         out.number(id).number(started.toEpochMilli()).bytes(metadata.encode());
         out.list(kernels, KernelFile::write);
@@ -71,7 +71,7 @@ public record Manifest(
     }
 
     /** The magic words, the two formats and the closing digest keep their places in every format. */
-    static Manifest decode(Path file, byte[] bytes) {
+    public static Manifest decode(Path file, byte[] bytes) {
         if (bytes.length < MAGIC.length + DIGEST_BYTES
                 || !Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
             throw new BackupException(file + " is damaged, or is not the manifest of a Vatline backup");

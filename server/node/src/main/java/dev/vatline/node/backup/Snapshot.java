@@ -17,12 +17,12 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 
 /** Reads one consistent cut of a running cluster, as {@link Capture} explains. It blocks. */
-final class Snapshot {
+public final class Snapshot {
     static final int KERNELS_AT_ONCE = 8;
     private static final int MOST_ATTEMPTS = 5;
 
     /** Takes the rows of one attempt. The parts of several kernels are mixed. */
-    interface Reader<T> extends AutoCloseable {
+    public interface Reader<T> extends AutoCloseable {
 
         void add(int kernel, AdminReply.Part part);
 
@@ -41,9 +41,9 @@ final class Snapshot {
     private final Step preparation;
     private final List<Source> sources = new ArrayList<>();
 
-    private Snapshot(AdminClient admin, Waiter waiter, long id, Step preparation) {
+    private Snapshot(AdminClient admin, AdminLines lines, Waiter waiter, long id, Step preparation) {
         this.admin = admin;
-        lines = admin.lines();
+        this.lines = lines;
         this.waiter = waiter;
         this.id = id;
         this.preparation = preparation;
@@ -55,7 +55,7 @@ final class Snapshot {
      * @param preparation the first step, which says whether clients wait for the cut
      * @param undo runs after each attempt that fails
      */
-    static <T> T take(
+    public static <T> T take(
             AdminClient admin,
             Waiter waiter,
             long random,
@@ -66,7 +66,12 @@ final class Snapshot {
         AdminReply.Reports reports = status(admin, waiter);
         for (int attempt = 1; ; attempt++) {
             try {
-                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE), preparation)
+                return new Snapshot(
+                                admin,
+                                admin.lines(),
+                                waiter,
+                                ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE),
+                                preparation)
                         .take(reports, readers);
             } catch (BackupException | UncheckedIOException e) {
                 undo.run();
@@ -79,12 +84,27 @@ final class Snapshot {
         }
     }
 
-    static ClusterMetadata metadata(AdminClient admin, Waiter waiter) {
+    /**
+     * Makes a cut that is only marked in the logs, under the negative of its number. Returns the metadata at that cut.
+     *
+     * @param lines are left open
+     */
+    public static ClusterMetadata mark(AdminClient admin, AdminLines lines, Waiter waiter, long id) {
+        Snapshot snapshot = new Snapshot(admin, lines, waiter, id, Step.PREPARE_MARKING);
+        try {
+            snapshot.findLeaders(status(admin, waiter));
+            return snapshot.cut();
+        } finally {
+            snapshot.sources.forEach(Source::end);
+        }
+    }
+
+    public static ClusterMetadata metadata(AdminClient admin, Waiter waiter) {
         return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
                 .metadata();
     }
 
-    static AdminReply.Reports status(AdminClient admin, Waiter waiter) {
+    public static AdminReply.Reports status(AdminClient admin, Waiter waiter) {
         return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
     }
 
@@ -122,7 +142,10 @@ final class Snapshot {
             if (lead == null) {
                 throw new BackupException("kernel " + seat.kernel() + " has no leader; see `vatline status`");
             }
-            sources.add(new Source(lines, id, seat.kernel(), lead.node(), reports));
+            sources.add(
+                    preparation == Step.PREPARE_MARKING
+                            ? new Source(lines, id, seat.kernel(), reports.map().node(lead.node()))
+                            : new Source(lines, id, seat.kernel(), lead.node(), reports));
         }
     }
 

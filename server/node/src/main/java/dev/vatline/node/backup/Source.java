@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /**
  * The replicas that one kernel is copied from: its leader at the cut, and after a failure any that has the cut. They are
@@ -37,12 +36,19 @@ final class Source {
     private long rowsRead;
     private volatile boolean hasEnded;
 
-    Source(AdminLines lines, long backup, int kernel, int leader, AdminReply.Reports reports) {
+    /** For a cut whose rows are not read. */
+    Source(AdminLines lines, long backup, int kernel, ClusterMap.Member leader) {
         this.lines = lines;
         this.kernel = kernel;
         this.backup = backup;
+        holders.add(leader);
+    }
+
+    Source(AdminLines lines, long backup, int kernel, int leader, AdminReply.Reports reports) {
+        this(lines, backup, kernel, reports.map().node(leader));
         ClusterMap map = reports.map();
-        Stream.concat(Stream.of(leader), map.kernels().get(kernel).holders().stream())
+        map.kernels().get(kernel).holders().stream()
+                .filter(node -> node != leader)
                 .distinct()
                 .forEach(node -> holders.add(map.node(node)));
         for (ClusterMap.Member holder : holders) {

@@ -47,6 +47,9 @@ final class LoopPressure implements Pressure {
 
     private long committingBytes;
 
+    /** What is left of the clients' packets that were sealed before they were {@linkplain #withhold withheld}. */
+    private long unwithheldBytes;
+
     /** Present while nothing may go to clients. */
     private @Nullable List<Runnable> withheld;
 
@@ -85,10 +88,11 @@ final class LoopPressure implements Pressure {
         }
     }
 
-    /** Keeps clients' packets in order, until the result is run. */
+    /** Keeps clients' packets in order, until the result is run. Those that have been sealed go as usual. */
     Runnable withhold() {
         List<Runnable> deliveries = new ArrayList<>();
         withheld = deliveries;
+        unwithheldBytes = committingBytes;
         return () -> {
             withheld = null;
             deliveries.forEach(Runnable::run);
@@ -96,19 +100,24 @@ final class LoopPressure implements Pressure {
     }
 
     void deliver(Output.ForClient packet) {
-        if (withheld != null) {
+        if (withheld != null && unwithheldBytes <= 0) {
             withheld.add(() -> deliver(packet));
             return;
         }
+        unwithheldBytes -= packet.packet().length;
         committingBytes -= packet.packet().length;
-        deliver(packet.connection(), packet.packet());
+        send(packet.connection(), packet.packet());
     }
 
     void deliver(long connection, byte[] packet) {
         if (withheld != null) {
-            withheld.add(() -> deliver(connection, packet));
-            return;
+            withheld.add(() -> send(connection, packet));
+        } else {
+            send(connection, packet);
         }
+    }
+
+    private void send(long connection, byte[] packet) {
         KernelDriver.Client client = clients.get(connection);
         if (client != null) {
             client.deliver(packet);

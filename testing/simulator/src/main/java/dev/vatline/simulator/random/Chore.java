@@ -46,5 +46,7 @@ public enum Chore {
     /** Gives a cluster with three replicas six. */
     GROW_TO_SIX,
     /** Lets the map have six replicas beside kernels of three, wherever the nodes allow that. */
-    WIDEN_MAP
+    WIDEN_MAP,
+    /** Takes the backup of {@link #BACK_UP} from an archive, whose store fails now and then. */
+    ARCHIVE
 }

@@ -540,7 +540,7 @@ final class Operator {
         });
     }
 
-    private AdminClient admin() {
+    AdminClient admin() {
         return world.operator("east").startingAt(addresses().toList());
     }
 

@@ -11,6 +11,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest.Decide;
+import dev.vatline.node.backup.Restore;
 import dev.vatline.oracle.Bursts;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
@@ -30,6 +31,7 @@ import dev.vatline.simulator.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +43,8 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -104,6 +108,7 @@ public final class RandomRun {
         World world = start(setting.plan(this::mayStall));
         SplittableRandom dice = world.random();
         Operator operator = new Operator(world, setting);
+        Archiving archiving = setting.chores().contains(Chore.ARCHIVE) ? new Archiving(world, operator.admin()) : null;
         Outsider director = setUp(world, dice, operator);
         if (setting.isCut()) {
             recorder.add(new Step("operator", 0, new Event.MayBeCut("was cut")));
@@ -125,7 +130,8 @@ public final class RandomRun {
             recorder.bugs.setActive(true);
             recorder.bugs.attend(world);
         }
-        world.run(Duration.ofMillis(
+        Consumer<Duration> run = archiving == null ? world::run : archiving::run;
+        run.accept(Duration.ofMillis(
                 dice.nextLong(setting.chores().contains(Chore.ABANDON) ? spanMillis / 2 + 100 : spanMillis + 200)));
         if (setting.chores().contains(Chore.DISTURB_CLOCKS)) {
             new ClockDisturbance(world, setting, recorder, director.client).play();
@@ -136,7 +142,8 @@ public final class RandomRun {
             var _ = director.client.end("v" + doomed);
         }
         if (setting.chores().contains(Chore.BACK_UP) && started.isDone()) {
-            List<Violation> violations = playOnFromBackup(world, operator);
+            List<Violation> violations =
+                    playOnFromBackup(world, archiving == null ? operator::backUp : archiving::backUp);
             if (!violations.isEmpty()) {
                 return violations;
             }
@@ -150,12 +157,20 @@ public final class RandomRun {
         if (setting.chores().contains(Chore.ABANDON)) {
             loseNodes(world, operator, "v" + doomed);
         }
-        world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
+        run.accept(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
 
         recorder.bugs.setActive(false);
         world.heal();
         areFaultsOn = false;
+        if (archiving != null && started.isDone()) {
+            // Few cuts can be made among the faults, and this one builds on the batches of all that time.
+            List<Violation> violations = playOnFromBackup(world, archiving::backUp);
+            recorder.bugs.setActive(false);
+            if (!violations.isEmpty()) {
+                return violations;
+            }
+        }
         if (setting.otherRegionsConfirmTime()) {
             new ClockDisturbance(world, setting, recorder, director.client).suspendARegionWithNoSign();
         }
@@ -256,9 +271,9 @@ public final class RandomRun {
     }
 
     /** The turns before the cut and those of the restored cluster must make one right history. */
-    private List<Violation> playOnFromBackup(World world, Operator operator) {
+    private List<Violation> playOnFromBackup(World world, Function<Path, Optional<Restore>> backUp) {
         try (Scratch scratch = Scratch.create()) {
-            return operator.backUp(scratch.folder())
+            return backUp.apply(scratch.folder())
                     .map(backup -> {
                         isRestored = true;
                         recorder.bugs.setActive(false);

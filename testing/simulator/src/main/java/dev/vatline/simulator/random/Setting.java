@@ -96,6 +96,7 @@ public record Setting(
         }
         Set<Chore> chores = EnumSet.complementOf(EnumSet.of(
                 Chore.ABANDON,
+                Chore.ARCHIVE,
                 Chore.GO_ON,
                 Chore.GATHER,
                 Chore.DISTURB_CLOCKS,
@@ -244,6 +245,11 @@ public record Setting(
     /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */
     public Setting withWideningMap() {
         return isTimed || replicas != 3 || chores.contains(Chore.ABANDON) ? this : withChore(Chore.WIDEN_MAP);
+    }
+
+    /** This run, with its backup taken from an archive, if it has one and begins at a version that can be archived. */
+    public Setting withArchive() {
+        return chores.contains(Chore.BACK_UP) && !chores.contains(Chore.RAISE) ? withChore(Chore.ARCHIVE) : this;
     }
 
     Setting withChore(Chore chore) {
@@ -396,7 +402,7 @@ public record Setting(
         if (isTimed) {
             plan.delays(TIMED_DELAY, TIMED_DELAY).instantDisks().kernelsPerNode(1);
         } else if (dice.nextInt(3) > 0) {
-            plan.logTuning(LogTuning.TINY);
+            plan.logTuning(chores.contains(Chore.ARCHIVE) ? LogTuning.TINY.retaining(2 << 20) : LogTuning.TINY);
         }
         if (chores.contains(Chore.GATHER) && dice.nextBoolean()) {
             plan.syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(8));

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -179,6 +180,30 @@ class CutTest {
                 .isPositive()
                 .isLessThanOrEqualTo(
                         restored.await(restored.lookup("cause", Account.class).balance()));
+    }
+
+    @Test
+    void anAnswerThatWasSealedBeforeACutDoesNotWaitForIt() {
+        World world = World.plan().nodesPerRegion(1).spreadReplicas().start();
+        Client client = sessionOn(world, 0);
+        Account account = account(client, "ann");
+        AdminLine line =
+                world.operator("east").open(Host.addressOf(world.leaderOf(0).name()));
+        Function<Step, AdminReply> ask = step -> world.await(line.ask(new AdminRequest.Copy(0, 7, step)));
+        assertThat(ask.apply(Step.PREPARE_MARKING)).isInstanceOf(AdminReply.Done.class);
+        world.settle();
+
+        CompletableFuture<?> before = client.future(account.deposit(1));
+        world.run(Duration.ofMillis(20));
+        assertThat(ask.apply(Step.CUT)).isInstanceOf(AdminReply.Done.class);
+        assertThat(before).isNotDone();
+        CompletableFuture<?> after = client.future(account.deposit(1));
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(before).isDone();
+        assertThat(after).isNotDone();
+        assertThat(ask.apply(Step.CONFIRM)).isInstanceOf(AdminReply.Done.class);
+        assertThat(after).isDone();
     }
 
     @Test

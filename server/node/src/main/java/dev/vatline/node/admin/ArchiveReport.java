@@ -1,0 +1,33 @@
+package dev.vatline.node.admin;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * How far a cluster is archived, as one node was told.
+ *
+ * @param cutMillis the time of the last cut that is stored, or zero if the archiver has stored none
+ * @param ageMillis since that time
+ */
+public record ArchiveReport(long cutMillis, long ageMillis) {
+    /** An archiver cuts at least twice in this time. */
+    public static final Duration GAP = Duration.ofMinutes(5);
+
+    /** A node that was down knows only of an earlier cut, so the latest counts. */
+    static Optional<String> notice(AdminReply.Reports reports) {
+        return reports.nodes().stream()
+                .flatMap(node -> node.archive().stream())
+                .min(Comparator.comparingLong(ArchiveReport::ageMillis))
+                .filter(latest -> latest.ageMillis > GAP.toMillis())
+                .map(latest -> "the archive has a gap: %s. See the output of `vatline archive follow`"
+                        .formatted(
+                                latest.cutMillis == 0
+                                        ? "no cut has been stored yet"
+                                        : "its last cut is of %s, %d minutes ago"
+                                                .formatted(
+                                                        Instant.ofEpochSecond(latest.cutMillis / 1000),
+                                                        latest.ageMillis / 60_000)));
+    }
+}

@@ -1,0 +1,153 @@
+package dev.vatline.simulator;
+
+import dev.vatline.base.Encoder;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.archive.ArchiveNames;
+import dev.vatline.node.archive.ArchiveNames.Cut;
+import dev.vatline.node.archive.ArchiveStore;
+import dev.vatline.node.archive.Archiver;
+import dev.vatline.node.archive.Unpacking;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.backup.Restore;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** An archiver of a world, and a store in memory that can fail. Objects are not encrypted, but bound to their names by a digest. */
+public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
+    private static final int DIGEST_BYTES = 32;
+
+    /** By name. A test may damage them. */
+    public final NavigableMap<String, byte[]> objects = new TreeMap<>();
+
+    public final List<String> failures = new ArrayList<>();
+
+    private final World world;
+    private final SplittableRandom random;
+    private double failingShare;
+    private int storedCuts;
+
+    public SimulatedArchive(World world) {
+        this.world = world;
+        random = world.random();
+    }
+
+    public Archiver archiver(AdminClient admin, Archiver.Schedule schedule) {
+        InstantSource clock = world::now;
+        return new Archiver(
+                admin,
+                world::await,
+                clock,
+                random.split(),
+                new Archiver.Target(this, SimulatedArchive::seal),
+                schedule,
+                this);
+    }
+
+    /** Runs the world for at least a time, with an archiver that looks often. */
+    public void follow(Archiver archiver, Duration time) {
+        for (long endNanos = world.nowNanos() + time.toNanos(); world.nowNanos() < endNanos; ) {
+            world.run(Duration.ofMillis(archiver.step() ? 0 : 50));
+        }
+    }
+
+    /** Has that share of its calls fail. A put that fails may have taken effect. */
+    public void setFailingShare(double share) {
+        failingShare = share;
+    }
+
+    public List<Cut> cuts() {
+        return ArchiveNames.cutsIn(this);
+    }
+
+    public Restore unpack(Cut cut, Path folder) {
+        Unpacking.unpack(this, SimulatedArchive::open, cut, folder);
+        return Restore.open(folder);
+    }
+
+    public static byte[] seal(byte[] plain, byte[] name) {
+        return ByteBuffer.allocate(DIGEST_BYTES + plain.length)
+                .put(digest(plain, name))
+                .put(plain)
+                .array();
+    }
+
+    public static byte[] open(byte[] sealed, byte[] name) throws GeneralSecurityException {
+        byte[] plain = Arrays.copyOfRange(sealed, Math.min(DIGEST_BYTES, sealed.length), sealed.length);
+        if (!Arrays.equals(sealed, seal(plain, name))) {
+            throw new GeneralSecurityException();
+        }
+        return plain;
+    }
+
+    private static byte[] digest(byte[] plain, byte[] name) {
+        return Tokens.sha256(new Encoder().bytes(name).bytes(plain).finish());
+    }
+
+    @Override
+    public void put(String name, byte[] contents) {
+        mayFail();
+        byte[] earlier = objects.put(name, contents);
+        if (earlier != null && !Arrays.equals(earlier, contents)) {
+            throw world.failure("the archive's " + name + " was stored twice, with different contents");
+        }
+        mayFail();
+    }
+
+    @Override
+    public Optional<byte[]> get(String name) {
+        mayFail();
+        return Optional.ofNullable(objects.get(name));
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        mayFail();
+        return objects.keySet().stream()
+                .filter(name -> name.startsWith(folder + "/"))
+                .toList();
+    }
+
+    @Override
+    public void delete(String name) {
+        mayFail();
+        objects.remove(name);
+    }
+
+    /** How many it has stored, of which some may have been pruned. */
+    public int storedCuts() {
+        return storedCuts;
+    }
+
+    @Override
+    public void cut(Cut cut) {
+        storedCuts++;
+    }
+
+    @Override
+    public void failed(String what) {
+        failures.add(what);
+        world.trace().note(what);
+    }
+
+    private void mayFail() {
+        if (random.nextDouble() < failingShare) {
+            throw new BackupException("the store is down");
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "the archive";
+    }
+}
