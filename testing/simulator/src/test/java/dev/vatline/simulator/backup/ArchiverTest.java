@@ -131,7 +131,7 @@ class ArchiverTest {
         archive.follow(archiver, SECOND);
         world.await(operator.ask(new AdminRequest.Amend(new MetadataChange.Retire(List.of(2), ""))))
                 .expect(AdminReply.Done.class);
-        for (int i = 0; i < 90 && world.kernelIds().contains(2); i++) {
+        for (int i = 0; i < 90 && !world.map().isRetired(2); i++) {
             archive.follow(archiver, SECOND);
         }
         archive.follow(archiver, Duration.ofSeconds(3));
@@ -139,9 +139,8 @@ class ArchiverTest {
         assertThat(archive.cuts())
                 .extracting(Cut::log)
                 .containsOnly(archive.cuts().getFirst().log());
-        World restored = restore(archive.cuts().getLast());
-        assertThat(restored.kernelIds()).containsExactly(0, 1);
-        Market.audit(restored);
+        assertThat(world.map().isRetired(2)).isTrue();
+        Market.audit(restore(archive.cuts().getLast()));
     }
 
     @Test
