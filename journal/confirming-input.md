@@ -37,6 +37,8 @@ If the machine sleeps after the answer, the packet is from before the sleep. Pat
 
 **Cost.** In a region of one or two nodes, every client's call to such a kernel waits one crossing, 80 to 85 ms, even if it uses no time. It waited 25 to 50 ms before, and then behind held vats, so one call lost 19 ms above.
 Holding vats remains for kernels that seldom use the time, whose clients wait for nothing. Their doubt still reaches busier kernels.
+It also remains in a cluster of three nodes or fewer, where doubt does not spread. With one node in each region, held turns still take 3% of the time, but waiting would add 80 ms to every chain.
 
 **Tests.** `BusySleepersStormTest` suspends one or two machines of three layouts amid a client's calls, sometimes with a paused witness, and demands that it notice a packet that goes in with no answer and no doubt.
+It passed 1,188 further seeds, and `vatline sim --clocks` passed 100, though its kernels seldom read the time often enough to wait.
 `NewsGateTest` holds that an answer covers no later packet. No test was changed.

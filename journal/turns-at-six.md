@@ -1,6 +1,6 @@
 # What a dense call costs in 0.6.0's safe configuration
 
-**Problem.** A dense call should take 0.6 of the processor time that 0.5.0 took, and `bench calls` should beat Pekko by a fifth. **The work on turns missed both.** It removed parts that were about 1.5% of a profile, and no gain in a whole call is shown.
+**Problem.** A dense call should take 0.6 of the processor time that 0.5.0 took, and `bench calls` should beat Pekko by a fifth. **The work on turns missed both.** It removed parts that were under 1% of a profile, and no gain in a whole call is shown.
 This page has the profile, so that the next attempt need not start from nothing. [The last one](missed-processor-aims.md) found the same flatness.
 
 ## The profile
@@ -29,9 +29,11 @@ Each figure is the part of the dense profile that the change addresses, and so a
 | Change | At most |
 |---|---|
 | An object's header is written with no box. Primitive fields get no checker. Names are copied by the word. | 1%, and 1.6% of the garbage |
-| Turns do not ask the system about a disk that has 2 GiB to spare beyond any limit. A fuller one is still asked each time. | 0.4% |
+| Turns do not ask the system about a disk that has 2 GiB to spare beyond any limit. A fuller one is still asked each time. | 0.3% |
 | A checkpoint makes no stream for each owner | 1.5% of the garbage |
 | A host's turn opens only the tables that its method needs | Not measured |
+
+In one later profile, on a much busier machine and with other changes, saving fields fell from 2.7% to 2.4%, and asking about the disk was gone. The header fell from 0.7% to 0.1%, so half of its wait only moved.
 
 ## What was weighed, and not built
 
