@@ -222,5 +222,6 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The aims for a chain's tail](missed-tail-aims.md) | Each aim's figure, and for a miss its cause and what was tried |
 | [Scale](scale.md) | From 9 processes to 600 real machines |
 | [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |
+| [Thirty machines, running ahead](thirty-machines-running-ahead.md) | The whole peak in the safe configuration, beside 0.5.0 and a bare relay |
 | [Six hundred machines](six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |
 | [Costs of 0.5.0](costs-of-0.5.0.md) | Its fixes, timed against 0.4.0, and the check of its promises |
