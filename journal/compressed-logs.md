@@ -16,6 +16,8 @@ Times are one thread's processor time on a busy machine, and each packet was com
 
 An earlier recording, with longer batches, had given 0.59 for LZ4 and 0.45 for zstd.
 
+With LZ4 and no undo rows, a call on 15 dense nodes sent 565 and 579 bytes in two runs, against about 850 with plain packets.
+
 LZ4 was chosen, because it is enough for the aim and processor time is the scarcer. Its library unpacks 150 KB of native code into the temporary folder, and falls back to Java if it cannot.
 A node leaves that file behind, and the next start deletes any that are over an hour old. zstd would save another 85 bytes a call for twice the time, and adds 6 MB to the release.
 

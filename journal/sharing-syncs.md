@@ -79,6 +79,11 @@ So the cadence stays. Two more things were tried, and neither was kept.
 
 What is left for a dense node is cheaper turns. Each 100 ms that the loop saves in a second pays for about 90 more commits.
 
+## How it is checked
+
+The gap and the riding only delay, so they have no rule of safety to remove. `SharedWritesTest` fails without the gap's timer. The random runs give each seed a least gap of 0, 10 or 20 ms.
+Of 60 runs of `vatline sim ahead`, a batch was held in 8 and an acknowledgment waited in all. With the final rule, 2,000 of those runs, 150 of `sim --gathered` and 80 of `sim --spread` had no violation.
+
 ## Not kept, or not built
 
 | Idea | Why not |
