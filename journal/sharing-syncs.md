@@ -46,8 +46,8 @@ Thirty nodes crowd one disk, and there a gap made chains **quicker** in two runs
 
 A `far` hop waits for most of a gap, and not half, since its packet also waits for the neighbours' batches that its own needs.
 
-So the gap follows the disk. It is five times the time by which a usual write exceeds the quickest, and at most 10 ms. My first rule took the whole time of a write, which cost a `far` chain about 40 ms in the simulator on a disk that is merely slow.
-A disk whose times only vary is still taken for a crowded one, and pays that much. A log never waits for a gap that fewer than two batches would share. Such a gap saves next to nothing, as the row for 4 ms shows.
+So the gap follows the disk. It is five times the time by which a usual write exceeds the quickest, and at most 10 ms. My first rule took the whole time of a write, and so also waited for a disk that is merely slow.
+A disk whose times only vary is still taken for a crowded one. In the simulator, a `far` chain took 553 ms with steady syncs of 2 ms, and 593 with syncs of 0.4 to 4. A log never waits for a gap that fewer than two batches would share. Such a gap saves next to nothing, as the row for 4 ms shows.
 The rule for crowded disks was chosen from these fixed gaps, and has not been timed itself.
 
 `sync_gap` sets a least gap, for those who would rather have the cores. It is zero by default, because the time of a `far` chain matters more.
