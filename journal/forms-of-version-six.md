@@ -17,6 +17,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | A service's tables `places`, `placesOfLanes`, `lastServed` and `expiries`, and the call `service.deadline` | `CallQueue.makeReady`, `TurnServices.withDeadline` and `Lane.forward` |
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
 | The log's entries `TENTATIVE` and `DECISION` | `BatchLog.of`, by the map's version |
+| The amendment `Pause`, and the metadata's `paused` | The map's leader refuses it at 5. |
 | The requests `ReadLog`, `FindMark` and `Archived`, the step `PREPARE_MARKING` with its bare mark, and a node's file `archived` | `Archiver` refuses a cluster at 5. |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |

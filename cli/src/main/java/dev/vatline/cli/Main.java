@@ -17,11 +17,13 @@ import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
 import dev.vatline.cli.admin.ParkedCommand;
+import dev.vatline.cli.admin.PauseCommand;
 import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.QuotaCommand;
 import dev.vatline.cli.admin.ReplicasCommand;
 import dev.vatline.cli.admin.RestoreCommand;
+import dev.vatline.cli.admin.ResumeCommand;
 import dev.vatline.cli.admin.RetentionCommand;
 import dev.vatline.cli.admin.RetireCommand;
 import dev.vatline.cli.admin.StatusCommand;
@@ -100,6 +102,8 @@ public final class Main {
             ReplicasCommand.class,
             ClusterVersionCommand.class,
             QuotaCommand.class,
+            PauseCommand.class,
+            ResumeCommand.class,
             CallersCommand.class,
             RetentionCommand.class,
             OverrideCommand.class,

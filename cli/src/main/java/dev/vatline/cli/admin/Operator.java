@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.node.admin.AdminClient;
@@ -63,13 +64,15 @@ final class Operator {
     }
 
     /** The same, and waits until the nodes have the change. It names those that do not. */
-    void amendEverywhere(MetadataChange amendment) {
+    @CanIgnoreReturnValue
+    boolean amendEverywhere(MetadataChange amendment) {
         amend(amendment);
         List<String> behind = client().awaitMap(AdminClient.ELECTION_PATIENCE).join();
         if (!behind.isEmpty()) {
             System.err.println("These nodes have not confirmed the change, and follow it only once they hear of it: "
                     + String.join(", ", behind));
         }
+        return behind.isEmpty();
     }
 
     /** As the keepers have it. Unlike a status, this waits for no silent node. */

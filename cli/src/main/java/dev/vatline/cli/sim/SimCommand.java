@@ -26,6 +26,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SimCommand implements Callable<Integer> {
     private static final int MOST_NODES = 1000;
+    private static final int PAUSES_EVERY = 8;
     private static final int SERVICES_EVERY = 3;
     private static final int MOST_EXPLAINED = 5;
 
@@ -160,6 +161,7 @@ public final class SimCommand implements Callable<Integer> {
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
                 ? setting.withEvents().withServices()
                 : setting;
+        setting = new SplittableRandom(ofSeed * 97).nextInt(PAUSES_EVERY) == 0 ? setting.withPause() : setting;
         return moves ? setting.withMoves() : setting;
     }
 

@@ -64,6 +64,7 @@ final class MadeUpCluster {
                         .mapToObj(id -> report(id, seconds))
                         .toList(),
                 Versions.V5,
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -77,7 +78,8 @@ final class MadeUpCluster {
                         .filter(node -> !region(node.node()).equals("asia"))
                         .toList(),
                 all.clusterVersion(),
-                all.replication());
+                all.replication(),
+                all.paused());
     }
 
     private static NodeReport report(int id, long seconds) {

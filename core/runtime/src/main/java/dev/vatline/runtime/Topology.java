@@ -75,6 +75,11 @@ public interface Topology {
         return Versions.OF_RELEASE.newest();
     }
 
+    /** Whether an operator has paused the vats of this name. */
+    default boolean isPaused(String vat) {
+        return false;
+    }
+
     /** How much a vat may have saved, if this node leads it. */
     default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;

@@ -74,6 +74,9 @@ public record Scheduler(
             heldTurns.remove(vat.id);
             return Wait.NONE;
         }
+        if (turns.isPaused(vat)) {
+            return Wait.PAUSED;
+        }
         return turns.isReady(vat) ? Wait.NONE : Wait.PROGRAM;
     }
 

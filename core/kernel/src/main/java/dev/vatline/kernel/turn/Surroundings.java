@@ -92,6 +92,11 @@ public interface Surroundings {
         return List.of();
     }
 
+    /** Whether a vat that runs a program must take no turn for now. It can change at any time. */
+    default boolean isPaused(String vat) {
+        return false;
+    }
+
     /** How much a vat may have saved. It can change at any time. */
     default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;

@@ -127,6 +127,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public boolean isPaused(String vat) {
+        return topology.isPaused(vat);
+    }
+
+    @Override
     public long quotaBytes(String vat, int kernel) {
         return topology.quotaBytes(vat, kernel);
     }

@@ -56,8 +56,14 @@ public sealed interface AdminReply {
             Placement placement,
             List<NodeReport> nodes,
             int clusterVersion,
-            Optional<Replication> replication)
+            Optional<Replication> replication,
+            Optional<List<String>> paused)
             implements AdminReply {
+        /** The names and prefixes of the vats that are paused. */
+        public List<String> pauses() {
+            return paused.orElse(List.of());
+        }
+
         /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
         public List<String> nodesBehind(long version) {
             Health health = new Health(this);

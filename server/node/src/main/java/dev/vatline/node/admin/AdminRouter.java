@@ -441,7 +441,8 @@ public final class AdminRouter {
                 self.metadata().layout().placement(),
                 nodes,
                 self.metadata().clusterVersion(),
-                Optional.of(new AdminReply.Replication(self.metadata().layout().replicas(), isDevelopment)));
+                Optional.of(new AdminReply.Replication(self.metadata().layout().replicas(), isDevelopment)),
+                Optional.of(self.metadata().paused()));
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

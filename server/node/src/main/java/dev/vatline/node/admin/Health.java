@@ -315,6 +315,9 @@ public final class Health {
                         fullDisks(),
                         newFolders().filter(_ -> !wantsMoves()),
                         skippedSearches(),
+                        reports.pauses().stream()
+                                .map(vats -> "%1$s is paused, until `vatline resume '%1$s'`"
+                                        .formatted(Labels.printable(vats))),
                         ArchiveReport.notice(reports).stream(),
                         new UpgradeProgress(reports).notice().stream(),
                         new UpgradeProgress(reports).olderClients().stream(),

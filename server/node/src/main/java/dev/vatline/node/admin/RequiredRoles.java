@@ -48,6 +48,7 @@ public final class RequiredRoles {
                     MetadataChange.Replicate _,
                     MetadataChange.Expel _,
                     MetadataChange.Limit _,
+                    MetadataChange.Pause _,
                     MetadataChange.Raise _ -> Role.OPERATE;
             default -> Role.ADMINISTER;
         };

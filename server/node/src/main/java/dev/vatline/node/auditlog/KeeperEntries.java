@@ -189,6 +189,8 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                         vouched.filter(words -> !words.isEmpty())
                                 .map(words -> "vouching for " + words)
                                 .orElse(""));
+            case MetadataChange.Pause it ->
+                List.of(it.isPaused() ? "pause" : "resume", Labels.printable(it.vats()), "");
             case MetadataChange.Callers it -> List.of("callers", Labels.printable(String.join(", ", it.holders())), "");
             case MetadataChange.Retain(int days) -> List.of("retention", days + " days", "");
             case MetadataChange.Revoke(String name) -> List.of("token revoke", name, "");

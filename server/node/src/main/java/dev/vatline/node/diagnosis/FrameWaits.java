@@ -87,7 +87,7 @@ record FrameWaits(Why why, Probe probe, Locator locator, Trail trail) {
         if (vat.isSession()) {
             client(Wait.Kind.INBOX, vat.id(), attendance(vat.id()), text);
         } else {
-            trail.add(Wait.Kind.INBOX, kernel, vat.id(), null, text);
+            trail.add(Wait.Kind.INBOX, kernel, vat.id(), null, text + probe.pauseOf(vat));
         }
     }
 

@@ -18,6 +18,7 @@ import dev.vatline.node.admin.QuestionQueue;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -110,6 +111,18 @@ public final class Probe {
 
     List<ListedMove> moves() {
         return health.moves();
+    }
+
+    /** Words to end a step with, if the vat that it waits for is paused. */
+    String pauseOf(Fact.@Nullable Hosted vat) {
+        return reports.pauses().stream()
+                .filter(vats -> vat != null
+                        && !vat.isSession()
+                        && !Names.isSystemVat(vat.id())
+                        && Grant.matches(List.of(vats), vat.name()))
+                .map(vats -> "; the vat is paused, until `vatline resume '" + vats + "'`")
+                .findFirst()
+                .orElse("");
     }
 
     List<Integer> kernels() {

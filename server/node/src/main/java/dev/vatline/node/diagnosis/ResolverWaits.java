@@ -116,7 +116,7 @@ record ResolverWaits(Why why, Probe probe, Locator locator, Trail trail) {
         } else if (step.awaitsCut() && !isStalled) {
             add.accept("runs only if a connection is cut", () -> {});
         } else if (isDue) {
-            add.accept("is ready to run", () -> {
+            add.accept("is ready to run" + probe.pauseOf(probe.vat(vat)), () -> {
                 if (!new ParkedWaits(probe, trail).explain(vat, step.object(), "the step")) {
                     why.traffic.paced(vat, step.object(), "the step");
                 }

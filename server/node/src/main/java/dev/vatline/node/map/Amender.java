@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 final class Amender {
     static final int MAX_NODES = 1 << 15;
     private static final int MAX_QUOTAS = 1000;
+    private static final int MAX_PAUSES = 100;
     private static final int MAX_CALLERS = 100;
     private static final String NAME_OR_PREFIX = "[^*\\p{Cc}]{1,200}\\*?|\\*";
 
@@ -79,6 +80,7 @@ final class Amender {
             }
             case MetadataChange.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case MetadataChange.Place(Placement placement) -> amender.place(placement);
+            case MetadataChange.Pause pause -> amender.pause(pause);
             case MetadataChange.Callers callers -> amender.carry(callers);
             case MetadataChange.Retain(int days) -> amender.retain(days);
             case MetadataChange.Limit(Quota quota) -> amender.limit(quota);
@@ -384,6 +386,21 @@ final class Amender {
     static void requireVersionSix(MetadataDraft draft) throws Objection {
         if (draft.clusterVersion < Versions.V6) {
             throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
+        }
+    }
+
+    private void pause(MetadataChange.Pause pause) throws Objection {
+        if (draft.clusterVersion < Versions.V6) {
+            throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
+        } else if (!pause.vats().matches(NAME_OR_PREFIX)) {
+            throw new Objection("a pause is for a vat's name, or for a prefix that ends in *");
+        } else if (!pause.isPaused()) {
+            draft.paused.remove(pause.vats());
+        } else if (!draft.paused.contains(pause.vats())) {
+            if (draft.paused.size() >= MAX_PAUSES) {
+                throw new Objection("a cluster can have at most %d pauses: use prefixes".formatted(MAX_PAUSES));
+            }
+            draft.paused.add(pause.vats());
         }
     }
 

@@ -140,6 +140,7 @@ public final class MapLeader {
         MetadataDraft draft = new MetadataDraft(founding);
         draft.pastRights = old.holders().rights();
         draft.callers = old.callers();
+        draft.paused.addAll(old.paused());
         draft.historyDays = old.historyDays();
         draft.unclearNames.addAll(old.unclearNames());
         draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
@@ -331,6 +332,7 @@ public final class MapLeader {
             case MetadataChange.Add _,
                     MetadataChange.Limit _,
                     MetadataChange.Callers _,
+                    MetadataChange.Pause _,
                     MetadataChange.Retain _,
                     MetadataChange.Expel _,
                     MetadataChange.Raise _,

@@ -33,6 +33,7 @@ final class MetadataDraft {
     final List<Quota> quotas;
     final NavigableSet<String> unclearNames;
     List<String> callers;
+    final List<String> paused;
     int historyDays;
     final List<Heir> heirs;
     final SortedMap<Integer, Replaced> replaced;
@@ -52,6 +53,7 @@ final class MetadataDraft {
         quotas = new ArrayList<>(base.quotas());
         unclearNames = new TreeSet<>(base.unclearNames());
         callers = base.callers();
+        paused = new ArrayList<>(base.paused());
         historyDays = base.historyDays();
         heirs = new ArrayList<>(base.map().heirs());
         replaced = new TreeMap<>(base.map().replaced());
@@ -110,6 +112,7 @@ final class MetadataDraft {
                 && pastRights.equals(base.pastRights())
                 && quotas.equals(base.quotas())
                 && callers.equals(base.callers())
+                && paused.equals(base.paused())
                 && historyDays == base.historyDays()
                 && List.copyOf(unclearNames).equals(base.unclearNames())
                 && heirs.equals(base.map().heirs())
@@ -135,6 +138,7 @@ final class MetadataDraft {
                 quotas,
                 List.copyOf(unclearNames),
                 callers,
-                historyDays);
+                historyDays,
+                paused);
     }
 }

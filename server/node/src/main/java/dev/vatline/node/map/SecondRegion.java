@@ -97,6 +97,7 @@ final class SecondRegion {
                     MetadataChange.Keep _,
                     MetadataChange.Limit _,
                     MetadataChange.Callers _,
+                    MetadataChange.Pause _,
                     MetadataChange.Retain _,
                     MetadataChange.Raise _,
                     MetadataChange.Found _,

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param unclearNames records' components whose meaning an earlier release let a migration change. The raise to version 6 finds them.
  * @param callers the holders whose requests tell programs their caller: names, or prefixes that end in {@code *}
  * @param historyDays how long a recorded turn is kept
+ * @param paused the vats that take no turn: names, or prefixes that end in {@code *}
  */
 public record ClusterMetadata(
         long fingerprint,
@@ -48,7 +49,8 @@ public record ClusterMetadata(
         List<Quota> quotas,
         List<String> unclearNames,
         List<String> callers,
-        int historyDays) {
+        int historyDays,
+        List<String> paused) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -71,6 +73,7 @@ public record ClusterMetadata(
         quotas = List.copyOf(quotas);
         unclearNames = List.copyOf(unclearNames);
         callers = List.copyOf(callers);
+        paused = List.copyOf(paused);
     }
 
     /** One that nobody has amended. It has the oldest version, since a node with an empty folder starts from it in any cluster. */
@@ -96,7 +99,8 @@ public record ClusterMetadata(
                 List.of(),
                 List.of(),
                 List.of(),
-                USUAL_HISTORY_DAYS);
+                USUAL_HISTORY_DAYS,
+                List.of());
     }
 
     /** The same version, listing this change and the latest of its others, {@code most} in all. */
@@ -118,7 +122,8 @@ public record ClusterMetadata(
                 quotas,
                 unclearNames,
                 callers,
-                historyDays);
+                historyDays,
+                paused);
     }
 
     public ClusterMetadata withFingerprint(long other) {
@@ -136,7 +141,8 @@ public record ClusterMetadata(
                 quotas,
                 unclearNames,
                 callers,
-                historyDays);
+                historyDays,
+                paused);
     }
 
     public ClusterMetadata withClusterVersion(int other) {
@@ -154,7 +160,8 @@ public record ClusterMetadata(
                 quotas,
                 unclearNames,
                 callers,
-                historyDays);
+                historyDays,
+                paused);
     }
 
     public ClusterMetadata withVersion(long version) {
@@ -179,7 +186,8 @@ public record ClusterMetadata(
                 quotas,
                 unclearNames,
                 callers,
-                historyDays);
+                historyDays,
+                paused);
     }
 
     /** Whether it may have gone on without versions that were lost. */
@@ -318,10 +326,11 @@ public record ClusterMetadata(
         out.list(changes, AuditEntries::write);
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
         out.list(quotas, Quota::write);
-        if (!unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS) {
+        if (!unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS || !paused.isEmpty()) {
             out.list(unclearNames, (name, to) -> to.text(name))
                     .list(callers, (holder, to) -> to.text(holder))
-                    .number(historyDays);
+                    .number(historyDays)
+                    .list(paused, (vats, to) -> to.text(vats));
         }
         return out.finish();
     }
@@ -352,7 +361,8 @@ public record ClusterMetadata(
                     in.list(Quota::read),
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
-                    in.remaining() > 0 ? in.count() : USUAL_HISTORY_DAYS);
+                    in.remaining() > 0 ? in.count() : USUAL_HISTORY_DAYS,
+                    in.remaining() > 0 ? in.list(Decoder::text) : List.of());
         });
         int nodes = metadata.map.nodes().size();
         if (metadata.firstMembers.size() != metadata.map.kernels().size() + 1

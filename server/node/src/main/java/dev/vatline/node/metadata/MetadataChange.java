@@ -105,6 +105,9 @@ public sealed interface MetadataChange {
     /** Sets {@link ClusterMetadata#historyDays}. It needs version 6. */
     record Retain(int days) implements MetadataChange {}
 
+    /** Adds a name or a prefix to {@link ClusterMetadata#paused}, or removes it. It needs version 6. */
+    record Pause(String vats, boolean isPaused) implements MetadataChange {}
+
     /** Sets a quota, or removes it if its size is zero. */
     record Limit(Quota quota) implements MetadataChange {}
 }

@@ -313,6 +313,12 @@ public final class Self implements Topology {
     }
 
     @Override
+    public boolean isPaused(String vat) {
+        List<String> paused = metadata().paused();
+        return !paused.isEmpty() && Grant.matches(paused, vat);
+    }
+
+    @Override
     public long quotaBytes(String vat, int kernel) {
         return Quota.find(metadata().quotas(), vat).map(Quota::bytes).orElseGet(() -> defaultQuota.applyAsLong(kernel));
     }

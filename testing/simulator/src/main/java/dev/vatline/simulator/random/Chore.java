@@ -48,5 +48,7 @@ public enum Chore {
     /** Lets the map have six replicas beside kernels of three, wherever the nodes allow that. */
     WIDEN_MAP,
     /** Takes the backup of {@link #BACK_UP} from an archive, whose store fails now and then. */
-    ARCHIVE
+    ARCHIVE,
+    /** Pauses some of the programs' vats, and resumes them after a while. */
+    PAUSE
 }

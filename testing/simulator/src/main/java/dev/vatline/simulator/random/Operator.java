@@ -135,6 +135,14 @@ final class Operator {
         if (landlord != null) {
             landlord.start();
         }
+        if (has(Chore.PAUSE)) {
+            String vats = dice.nextBoolean() ? "v*" : "v" + dice.nextInt(setting.vats());
+            long pausedMillis = dice.nextLong(3000);
+            unfinished.add(after(dice.nextLong(300))
+                    .thenCompose(_ -> amend(new MetadataChange.Pause(vats, true)))
+                    .thenCompose(_ -> after(pausedMillis))
+                    .thenCompose(_ -> amend(new MetadataChange.Pause(vats, false))));
+        }
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
         Optional.ofNullable(events).ifPresent(EventTraffic::start);

@@ -97,6 +97,7 @@ public record Setting(
         Set<Chore> chores = EnumSet.complementOf(EnumSet.of(
                 Chore.ABANDON,
                 Chore.ARCHIVE,
+                Chore.PAUSE,
                 Chore.GO_ON,
                 Chore.GATHER,
                 Chore.DISTURB_CLOCKS,
@@ -250,6 +251,13 @@ public record Setting(
     /** This run, with its backup taken from an archive, if it has one and begins at a version that can be archived. */
     public Setting withArchive() {
         return chores.contains(Chore.BACK_UP) && !chores.contains(Chore.RAISE) ? withChore(Chore.ARCHIVE) : this;
+    }
+
+    /** This run, with a pause of some vats, unless it needs an older version, times its turns or restores its map. */
+    public Setting withPause() {
+        return isTimed || Stream.of(Chore.RAISE, Chore.BACK_UP, Chore.ABANDON).anyMatch(chores::contains)
+                ? this
+                : withChore(Chore.PAUSE);
     }
 
     Setting withChore(Chore chore) {
