@@ -44,7 +44,7 @@ Under `spread` the wait of a later batch then overlaps its commit.
 
 **A wrong guess.** The random runs at first wanted a cut among the faults, and got one in 2 of 16 runs, since some kernel nearly always lacked a leader. They now also restore from a cut after the faults, which builds on the batches of all that time.
 
-Not tried: AWS itself, and an `abandon` between two cuts.
+Not tried: AWS itself.
 
 ## Changed tests
 

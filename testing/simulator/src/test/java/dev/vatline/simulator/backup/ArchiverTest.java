@@ -23,6 +23,7 @@ import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedArchive;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.bank.Account;
 import dev.vatline.simulator.bank.Ledger;
@@ -141,6 +142,34 @@ class ArchiverTest {
                 .containsOnly(archive.cuts().getFirst().log());
         assertThat(world.map().isRetired(2)).isTrue();
         Market.audit(restore(archive.cuts().getLast()));
+    }
+
+    @Test
+    void cutsGoOnWithoutTheKernelsThatAreAbandoned() {
+        World two = plan().regions("east", "west").start();
+        Client client = two.client("east");
+        Account ann = client.await(client.create(
+                "ann", Account.class, Blueprint.of(Ledger.class, 0L).onKernel(0)));
+        SimulatedArchive saved = new SimulatedArchive(two);
+        try (Archiver follower = saved.archiver(two.operator("east"), EVERY_SECOND)) {
+            saved.follow(follower, SECOND);
+            two.nodesIn("west").forEach(SimulatedNode::destroy);
+            saved.follow(follower, Duration.ofSeconds(15));
+            SimulatedSalvage salvage = new SimulatedSalvage(two, "east");
+            salvage.abandon("west").expect(AdminReply.Done.class);
+            salvage.start().run(false);
+            client.await(ann.deposit(7));
+            saved.follow(follower, Duration.ofSeconds(3));
+        }
+
+        assertThat(saved.cuts())
+                .extracting(Cut::log)
+                .containsOnly(saved.cuts().getFirst().log());
+        Restore backup = saved.unpack(saved.cuts().getLast(), folder);
+        assertThat(backup.allKernels()).containsExactly(0, 1, 2);
+        Client restored = plan().restoring(backup).start().client("east");
+        assertThat(restored.await(restored.lookup("ann", Account.class).balance()))
+                .isEqualTo(7);
     }
 
     @Test
