@@ -123,7 +123,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Skipping lost numbers](skipping-lost-numbers.md) | Ids and link positions that old folders cannot repeat |
 | [Ids across restores](ids-across-restores.md) | Random bits in call ids, feeds' positions and shown references |
 | [Backup](backup.md) | One consistent cut across all kernels |
-| [Pauses](pauses.md) | A pattern in the map, and a vat that looks again each second |
+| [Pauses](pauses.md) | A pattern in the map, and a vat that polls it |
 | [Continuous backup](archive.md) | An archiver that pulls the logs, and cuts that keep no rows |
 | [Trial restores](trial-restores.md) | A copy holds its services' calls until an operator releases them |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |

@@ -14,7 +14,7 @@ public enum Wait {
     /** It has stopped to leave this kernel. It counts as scheduled, so that no mail wakes it. */
     MOVE,
     /** An operator has paused it. */
-    PAUSED(1000),
+    PAUSED(750),
     /** Its program has yet to be loaded. */
     PROGRAM(25),
     /** Its last turn read a time that has yet to be {@linkplain TimeWaits confirmed}. */

@@ -81,8 +81,20 @@ class PauseTest {
                 .contains("acct/* is paused, until `vatline resume 'acct/*'`");
 
         pause(world, "acct/*", false);
-        world.run(Duration.ofMillis(1500));
+        world.run(Duration.ofSeconds(1));
         assertThat(calls).allMatch(CompletableFuture::isDone);
+        assertInOrder(world, calls);
+    }
+
+    @Test
+    void aSenderWithALargeBacklogIsSlowedAndNotCut() {
+        Till till = till(client, "acct/1", (client.kernel() + 1) % 3);
+        pause(world, "acct/*", true);
+        List<CompletableFuture<Integer>> calls = take(client, till, 30_000);
+
+        world.run(Duration.ofMinutes(3));
+        pause(world, "acct/*", false);
+
         assertInOrder(world, calls);
     }
 
