@@ -41,6 +41,20 @@ Every replica's rows at an index are the batches up to there that no committed d
 **Two waits nearly met.** A full store holds back the callback of the last batch, and lets the kernel seal no more. But its checkpoint now waits for a mark, which needs that callback and came with a seal.
 So the callback is not held while a batch is unmarked, and a backlogged leader logs its decision without the kernel.
 
+## Measured
+
+`far` at 1,000 vats a node on 15 nodes, keyed, in three alternate runs on 32 cores of a noisy host. Both sides compress their logs. Every answer was right.
+
+| | Undo rows | Final marks |
+|---|---|---|
+| Median, ms | 1,297 (spoiled by the host), 787, 802 | 708, 673, 671 |
+| p99 | 3,345, 1,071, 1,148 | 911, 1,259, 1,184 |
+| Worst | 9,021, 1,135, 1,195 | 958, **6,444**, 1,368 |
+| Cores a node | 1.16, 0.95, 0.94 | 0.87, 0.79, 0.77 |
+| Bytes sent for a call, in the runs with steady counts | 1,128, 976 | 579, 565 |
+
+So the median fell by about 110 ms, the processor time by a seventh and the bytes by nearly half. The p99 did not fall on that host. The chain of 6.4 s was not traced, and may have been a lost leader or a stall.
+
 ## A takeover
 
 Keeping 20 batches of 22 KiB, which is 180 ms of a dense kernel's log, took 4 to 13 ms of processor time. Keeping a full backlog of 8 MiB took 61 ms. A void costs nothing, and a new leader asks as many questions as before.
@@ -61,6 +75,8 @@ The log's storm has a second form too, whose leaders write tentative batches aga
 | A backlogged leader logs its decision | **None of 400**, since few runs fill a store. It has a named test. |
 | A flag in an undecided batch counts | Not tried, since it takes an abandonment too. It has a named test. |
 | A void is passed in one step | Not tried, since it takes an override too. It has a named test. |
+
+With every rule, 48,000 fresh seeds had no violation, on two builds. That is short of the 100,000 that such a change should have.
 
 On six real processes under `spread`, 0.5.0's `chaos` made 55,569 calls with no violation. Meanwhile each node was restarted on this release, one went back and forth, the version was raised, and a region was killed. A node of 0.5.0 then refused its folder.
 
