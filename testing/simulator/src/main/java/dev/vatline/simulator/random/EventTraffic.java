@@ -10,6 +10,8 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.turn.Lag;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
@@ -149,6 +151,8 @@ final class EventTraffic {
         SUBSCRIBERS.forEach(subscriber -> reader(subscriber).client().close());
         SUBSCRIBERS.forEach(subscriber -> client.await(client.end(subscriber), PATIENCE));
         client.close();
+        // A run comes to rest only once its stories have been swept.
+        var _ = world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Retain(1))));
     }
 
     private List<Lag> lags() {
