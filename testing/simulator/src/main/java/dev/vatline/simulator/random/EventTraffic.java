@@ -77,6 +77,9 @@ final class EventTraffic {
         }
     }
 
+    /** A host has a timer for as long as it keeps any story. */
+    static final Duration UNTIL_SWEPT = Duration.ofHours(26);
+
     private static final String TOPIC = "lines";
     private static final List<String> VATS = List.of("emitter-0", "emitter-1", "emitter-2");
     private static final List<String> SUBSCRIBERS = List.of("steady", "slow", "late");

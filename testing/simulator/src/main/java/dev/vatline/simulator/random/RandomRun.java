@@ -295,6 +295,9 @@ public final class RandomRun {
     }
 
     private List<Violation> judge(World world, List<Outsider> clients, Step... premises) {
+        if (setting.chores().contains(Chore.EMIT)) {
+            world.skip(EventTraffic.UNTIL_SWEPT);
+        }
         comeToRest(world, clients);
         history = recorder.history(
                 world.kernelIds().stream().map(world::rows).toList(),
