@@ -45,11 +45,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryTest {
-    private static final String PROGRAM = """
-            package app; import dev.vatline.api.*;
-            interface Fund extends Remote { %s Promise<Long> fund(long cents); }
-            class Vat extends Durable<Void> implements Fund { %s public Promise<Long> fund(long cents) { return Promise.of(%s); } }""";
-
     record Order(String id, long cents, String memo) {}
 
     interface Fund extends Remote {
@@ -242,7 +237,11 @@ class HistoryTest {
     }
 
     private byte[] deploy(Client deployer, Intent intent, String onInterface, String onClass, String result) {
-        byte[] jar = SourceJars.compile(PROGRAM.formatted(onInterface, onClass, result), folder);
+        String source = """
+            package app; import dev.vatline.api.*;
+            interface Fund extends Remote { %s Promise<Long> fund(long cents); }
+            class Vat extends Durable<Void> implements Fund { %s public Promise<Long> fund(long cents) { return Promise.of(%s); } }""".formatted(onInterface, onClass, result);
+        byte[] jar = SourceJars.compile(source, folder);
         deployer.await(deployer.frontDesk().deploy("app", jar, intent, Optional.empty()));
         return jar;
     }
