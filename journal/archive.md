@@ -36,6 +36,12 @@ Under `spread` the wait of a later batch then overlaps its commit.
 | Withhold nothing | A client could carry a result from a kernel that has cut to one that has not. |
 | **Withhold only later batches** | Chosen. |
 
+## What it costs
+
+One run of `bench chain --spread --run-ahead --keyed` on three nodes and a busy machine made 6,400 calls a second, with a cut every ten seconds. The archive grew to 120 MB in about 45 seconds, which is some 400 bytes a call. Nothing is compressed.
+The archiver used 13 s of processor time beside the nodes' 1.7 cores. One that could not connect used 8 s, so much of that is its start. At that size for a call, the whole peak would be 100 MB a second through one thread, which has not been tried.
+The aims of 5% of the nodes' processor time and 20 ms at p99 have yet to be measured on a quiet machine, and so has the gain of the cheaper cut.
+
 ## How it is checked
 
 - `ArchiveStormTest` restores every cut that was made among payments, all kinds of fault and a failing store, and counts the money. `ArchiverTest` compares an unpacked cut with a backup, byte by byte.
