@@ -14,7 +14,7 @@ public final class LogRequests {
 
     private LogRequests() {}
 
-    /** @param hasRoom whether the disk can keep a longer log for the archiver */
+    /** The log is kept for the archiver only if the disk has room. */
     public static AdminReply answer(AdminRequest.ReadLog request, LogTail tail, boolean hasRoom) {
         if (hasRoom) {
             tail.hold(request.reader(), request.after());
