@@ -64,7 +64,6 @@ public final class NodeProcess implements AutoCloseable {
         for (int number = 0; number < config.threads(); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
-        ClusterMetadata founding = config.founding();
         // Any other cluster may be given three while this process runs.
         int leastReplicas = config.isDevelopment() ? 1 : 3;
         NodeEnvironment machine = new NodeEnvironment(
