@@ -79,3 +79,22 @@ Simulated clusters widen their map only if their plan asks, as `vatline sim` doe
 `SixReplicasStormTest` runs the log's three storms on six, and `SixStorm`. That one cuts the leader off with two or three others, just after a change of members, and then has one of them forget and change sides.
 It also elects twins, parts a region's followers, grows and shrinks the group, and leaves two machines dead among power cuts. Without the third or the fourth rule it loses commits. Without the first or the second, `Members` refuses the change.
 `SixReplicasTest` has the twelve faults on whole clusters, and `vatline sim --replicas 6` runs random programs under the oracle.
+
+| Check | Result |
+|---|---|
+| Fresh storms: about 79,000 of `SixStorm`, and about 1,100 of the other three | None of 81,764 in all lost a commit or stalled. The aim was 100,000. |
+| `SixStorm` without the first rule, or the second, and without that refusal | 99 of 632 runs, and 45 of 622, lost a commit or had two leaders in a term. |
+| Whole clusters under the oracle: 210 with six replicas, and 58 of nine nodes with a map of six | All passed. |
+| Whole clusters that abandon a region beside a map of six | 20 of 21 passed. In seed 400, the checker's last survey met a change of leader and gave up. That was not looked into. |
+| The twelve faults on real processes under load: on six nodes, and on seven that had grown from three replicas | An outside checker passed all 47,000 requests, and no override was needed. On crowded cores, kernels served again within 2 to 14 s, the processes' start included. |
+| Six real nodes from 0.5.0, one at a time, then the raise, `vatline replicas 6`, and a full stop that left two dead | All 5,396 requests passed. |
+
+Three replicas stay the default until six have been timed on a quiet machine.
+
+## Changed tests
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `ConfigFileTest`, `BenchIT` | The refusal of two replicas now names 1, 3 and 6. |
+| `Storm`, `GateStorm`, `Keepers` | They can also run six. Their seeds for other counts draw the same numbers. |
+| `SixStorm.partNeighbours` | It first demanded that nobody lagged at one instant, and 3 of 1,430 runs met the half second in which a leader finds such a cut. It now allows no lag of over a second, at any step. |
