@@ -35,6 +35,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | A `Requester` in a call's context or in a step, the metadata's `callers`, the amendment `Callers`, and the host's `awaitCallers` and its steps | The map's leader refuses `Callers` at 5, and no request is stamped without it. `CallerSwitch` does nothing at 5. |
 | Topics' rows, which a vat's id owns; the host's calls about subscribers; and a service's `offer` | `emit` and `Reception` refuse at 5. `Workload.lags` is an `Optional`. |
 | A story in a `Requester`, a `TurnNote`, the role `HISTORY`, the metadata's `historyDays` and the amendment `Retain` | A recorded method fails at 5, where its jar cannot be deployed. The map's leader refuses the rest. |
+| The mark of a log's six fixed votes, and the log's packets 12 to 14 | Only a group that the map gives six replicas gets the mark, and only a marked group sends those packets. The map gives six from version 6, or by a configuration that 0.5.0 refuses. |
 | A client's message 6, for `resultOf`, and `"@form"` in JSON | The connection's version |
 
 ## What is sent or stored at version 5
