@@ -85,7 +85,10 @@ final class EventLedger {
         require(methods.containsAll(ran), "lacks some of " + ran + " in its history", turns);
         require(Set.copyOf(methods).size() == methods.size(), "repeats a turn in its history", turns);
         for (Story.Turn turn : turns) {
-            boolean wasUndone = turn.method().equals("post") && !owed.containsKey(key);
+            // A message that was waiting for its object when the vat ended is recorded as failed, and must have had no
+            // effect.
+            boolean wasCutOff = String.valueOf(turn.result()).startsWith("VatEnded") && !ran.contains(turn.method());
+            boolean wasUndone = wasCutOff || (turn.method().equals("post") && !owed.containsKey(key));
             require(
                     key.equals(turn.requestKey())
                             && (turn.ending() == Story.Ending.FAILED) == wasUndone
