@@ -49,7 +49,8 @@ Reading does not grow with the number of vats. A million vats are `--scale 10`, 
 
 ## Checks
 
-`EventTraffic` runs in `vatline sim`: vats move, come back and end, while three subscribers fail, crash, come late and leave.
+`EventTraffic` runs in `vatline sim`: vats move, come back and end, while three subscribers fail, crash, come late and leave. 100 runs were made: 40 in `EventRunsTest`, and 60 from seed 7200000 with `--services`.
+Three of those 60 first failed since the checker refused a call that was recorded as failed when its vat had ended, which is true. Seed 7200012 fails later, when its clients close and a session stays. Its cause is not known.
 `EventRunsTest` shows that the runs fail if a target offers nothing, if an ended vat does not wait, or if no turn is recorded. `EventsIT` reads the payment hub's events in all three ways on real nodes, through moves, an upgrade and a kill of every node.
 The random runs have no upgrade, restore or abandoned kernel beside topics. `TopicsTest`, `HistoryTest` and `LostTopicShardTest` have one case of each.
 
