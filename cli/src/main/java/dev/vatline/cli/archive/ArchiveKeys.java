@@ -31,15 +31,23 @@ public final class ArchiveKeys {
             }
         }
         HybridConfig.register();
-        KeysetHandle pair = KeysetHandle.generateNew(KeyTemplates.get(TEMPLATE));
-        PrivateFiles.create(secret, TinkJsonProtoKeysetFormat.serializeKeyset(pair, InsecureSecretKeyAccess.get()));
-        PrivateFiles.create(open, TinkJsonProtoKeysetFormat.serializeKeysetWithoutSecret(pair.getPublicKeysetHandle()));
+        KeysetHandle pair =
+                KeysetHandle.generateNew(KeyTemplates.get(TEMPLATE).toParameters(), RegistryConfiguration.get());
+        PrivateFiles.create(
+                secret,
+                TinkJsonProtoKeysetFormat.serializeKeyset(
+                        pair, RegistryConfiguration.get(), InsecureSecretKeyAccess.get()));
+        PrivateFiles.create(
+                open,
+                TinkJsonProtoKeysetFormat.serializeKeysetWithoutSecret(
+                        pair.getPublicKeysetHandle(), RegistryConfiguration.get()));
     }
 
     public static Encryption.Sealer sealer(Path file) {
         try {
             HybridConfig.register();
-            HybridEncrypt key = TinkJsonProtoKeysetFormat.parseKeysetWithoutSecret(read(file))
+            HybridEncrypt key = TinkJsonProtoKeysetFormat.parseKeysetWithoutSecret(
+                            read(file), RegistryConfiguration.get())
                     .getPrimitive(RegistryConfiguration.get(), HybridEncrypt.class);
             return (plain, name) -> {
                 try {
@@ -56,7 +64,8 @@ public final class ArchiveKeys {
     public static Encryption.Opener opener(Path file) {
         try {
             HybridConfig.register();
-            return TinkJsonProtoKeysetFormat.parseKeyset(read(file), InsecureSecretKeyAccess.get())
+            return TinkJsonProtoKeysetFormat.parseKeyset(
+                            read(file), RegistryConfiguration.get(), InsecureSecretKeyAccess.get())
                     .getPrimitive(RegistryConfiguration.get(), HybridDecrypt.class)::decrypt;
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(file + " is not a private key from `vatline archive key`", e);
