@@ -271,7 +271,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         return read(inherited::view);
     }
 
-    /** Whenever this is true because of earlier commits, a callback is still to come. */
+    /** Whenever this is true because of earlier plain commits, a callback is still to come. */
     @Override
     public boolean isBacklogged() {
         return waitingBytes >= backlogBytes || waiters.size() >= LeaderState.PENDING_ENTRIES / 2 || store.isFull();

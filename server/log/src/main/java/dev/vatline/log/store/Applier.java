@@ -128,16 +128,13 @@ public final class Applier {
         }
         appliedIndex = step.index();
         if (appliedIndex >= firstCutIndex) {
-            CutMark.in(step).ifPresent(this::takeView);
+            CutMark.viewedIn(step).ifPresent(this::takeView);
         }
         return bytes;
     }
 
-    /** A bare mark wants none. */
     private void takeView(long cut) {
-        if (cut >= 0) {
-            finish();
-            cuts.accept(cut, store.view());
-        }
+        finish();
+        cuts.accept(cut, store.view());
     }
 }

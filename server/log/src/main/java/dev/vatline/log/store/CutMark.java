@@ -40,6 +40,12 @@ public final class CutMark {
         return mayBe(entry) && Arrays.equals(entry.payload(), encode(cut));
     }
 
+    /** The cut at which a step has every replica take a view. */
+    static OptionalLong viewedIn(FinalBatches.Step step) {
+        OptionalLong cut = in(step);
+        return cut.orElse(-1) < 0 ? OptionalLong.empty() : cut;
+    }
+
     /** The cut that a step names, with a mark of either kind. */
     public static OptionalLong in(FinalBatches.Step step) {
         if (step.note() != null || step.isInVoid() || step.parts().size() != 1) {

@@ -38,7 +38,7 @@ public final class InheritedBatches {
         int left = count;
         for (Step step : steps) {
             if (step.note() == null) {
-                CutMark.in(step).ifPresent(cut -> cuts.accept(cut, store.view()));
+                CutMark.viewedIn(step).ifPresent(cut -> cuts.accept(cut, store.view()));
             } else if (left-- > 0) {
                 apply(step);
                 finalIndex = step.index();

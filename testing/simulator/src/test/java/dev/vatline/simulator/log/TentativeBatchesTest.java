@@ -107,6 +107,18 @@ final class TentativeBatchesTest {
     }
 
     @Test
+    void aBareCutAmongUndecidedBatchesGivesNoReplicaAView() {
+        commitTentative("a", 0);
+        leadership().markCut(-5);
+        commitTentative("b", 0);
+
+        replaceLeader().tentative().keep(2);
+        group.run(500);
+
+        assertThat(group.machines).allMatch(machine -> machine.cuts.isEmpty());
+    }
+
+    @Test
     void aStoreThatIsFullOfUndecidedBatchesHoldsNoCallbackAndEmptiesAtTheMark() {
         long before = group.leader().status().lastIndex();
         AtomicBoolean isStored = new AtomicBoolean();
