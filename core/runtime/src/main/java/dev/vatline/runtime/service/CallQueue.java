@@ -422,7 +422,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         return jobs;
     }
 
-    /** Calls that became ready before the raise to cluster version 6 have no place, and go first. */
+    /** A call that became ready at cluster version 5 has no place, and goes once it is the oldest. */
     private List<Table.Row<Long, Head>> nextReady(int most) {
         List<Table.Row<Long, Head>> oldest = first(ready, Math.min(most, 1));
         if (oldest.isEmpty() || !callerRounds().has(oldest.getFirst().value().lane())) {

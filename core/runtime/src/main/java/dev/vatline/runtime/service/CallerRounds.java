@@ -29,9 +29,10 @@ record CallerRounds(Table<Place, Boolean> places, Table<String, Place> lanes, Ta
         places.put(place, true);
     }
 
-    /** Whether a lane's first call has had a place. One that became ready before version 6 has not. */
+    /** Whether a lane's ready call has a place. It has none if it became ready on a node that did not know of version 6 yet. */
     boolean has(String lane) {
-        return lanes.containsKey(lane);
+        Place place = lanes.get(lane);
+        return place != null && places.containsKey(place);
     }
 
     /** Notes that a lane's first call is no longer ready. */
@@ -62,7 +63,7 @@ record CallerRounds(Table<Place, Boolean> places, Table<String, Place> lanes, Ta
 
     /** Follows a lane's last call. */
     void forget(String lane) {
-        if (has(lane)) {
+        if (lanes.containsKey(lane)) {
             lanes.remove(lane);
         }
     }

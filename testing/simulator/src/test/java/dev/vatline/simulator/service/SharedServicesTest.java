@@ -7,8 +7,14 @@ import dev.vatline.api.Deadline;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
@@ -81,6 +87,7 @@ class SharedServicesTest {
     private final List<Integer> attempts = new ArrayList<>();
     private World world;
     private Client client;
+    private boolean isNodeBehind;
 
     @Test
     void aVatsCallsDoNotWaitForAnothersBatch() {
@@ -147,6 +154,38 @@ class SharedServicesTest {
         assertThat(call.failure().orElseThrow().type()).isEqualTo("UnknownMethod");
     }
 
+    @Test
+    void aLaneGoesOnAfterItsServiceRanOnANodeThatHadNotHeardOfTheRaise() {
+        start(plan(1, 1)
+                .wrapKernels(
+                        (id, rows, programs, settings) -> Kernel.open(id, rows, behindAtTimes(programs), settings)));
+        Bank bank = bank("bank");
+        Promise<String> first = bank.submit(1, "a");
+        Promise<String> second = bank.submit(2, "a");
+        world.run(Duration.ofSeconds(1));
+        isNodeBehind = true;
+        serve(Promise::of);
+        world.runUntil(first::isSettled);
+
+        isNodeBehind = false;
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(attempts).containsExactly(1, 2);
+        assertThat(second.get()).isEqualTo(CLEARED);
+    }
+
+    @Test
+    void atVersionFiveADeadlineIsRefusedAndItsCallIsNotMade() {
+        start(plan(1, 1).clusterVersion(Versions.V5));
+        serve(Promise::of);
+        Promise<String> call = bank("bank").submitWithin(1, "a", 1000);
+
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(call.failure().orElseThrow().message()).contains("a call's deadline needs cluster version 6");
+        assertThat(attempts).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void throughFaultsEveryCallEndsAndOneThatIsNotRunWasNeverAttempted(long seed) {
@@ -184,12 +223,39 @@ class SharedServicesTest {
     }
 
     private void start(long seed, int replicas) {
-        world = World.plan()
-                .seed(seed)
-                .regions("east")
-                .nodesPerRegion(3)
-                .replicas(replicas)
-                .start();
+        start(plan(seed, replicas));
+    }
+
+    private Plan plan(long seed, int replicas) {
+        return World.plan().seed(seed).regions("east").nodesPerRegion(3).replicas(replicas);
+    }
+
+    /** While {@link #isNodeBehind}, the service's turns see the metadata from before the raise. */
+    private Programs behindAtTimes(Programs programs) {
+        Topology earlier = new Topology() {
+            @Override
+            public int shards() {
+                return 1;
+            }
+
+            @Override
+            public List<String> regions() {
+                return List.of("east");
+            }
+
+            @Override
+            public int clusterVersion() {
+                return Versions.V5;
+            }
+        };
+        var service = new ServiceProgram(earlier, 1 << 20, ServiceProgram.Posting.NONE);
+        return delivery -> isNodeBehind && NAME.equals(delivery.vatName())
+                ? service.run(delivery, _ -> null)
+                : programs.run(delivery);
+    }
+
+    private void start(Plan plan) {
+        world = plan.start();
         client = world.client("east");
         world.createService(NAME, ServicePolicy.DEFAULT);
     }
