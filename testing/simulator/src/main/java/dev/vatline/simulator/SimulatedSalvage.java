@@ -115,7 +115,8 @@ public final class SimulatedSalvage implements Salvage.Tools {
 
     @Override
     public void repaired(Survey.Findings findings) {
-        world.trace().note("a survey has found " + findings);
+        // An array prints its identity, which would give one seed many fingerprints.
+        world.trace().note("a survey has found " + findings.toString().replaceAll("\\[J@\\p{XDigit}+", "..."));
         keptEntries =
                 findings.keptEntries().stream().map(Repair.Unpin.class::cast).toList();
         if (stopsEarly) {

@@ -48,7 +48,7 @@ public sealed interface AdminRequest {
             FAIL
         }
 
-        /** The number always takes as many bytes, so that a simulation's packets and files repeat in size. */
+        /** With a fresh number. A simulation that must repeat exactly takes the number from its seed. */
         public Decide(int kernel, Action action, long[] ids, String reason) {
             this(kernel, action, ids, reason, ThreadLocalRandom.current().nextLong(1L << 62, Long.MAX_VALUE));
         }

@@ -28,10 +28,12 @@ final class Bugs {
     final Mishaps mishaps;
 
     private final SplittableRandom dice;
+    private final SplittableRandom decisions;
     private boolean areActive;
 
     Bugs(long seed) {
         dice = new SplittableRandom(seed * 43);
+        decisions = new SplittableRandom(seed * 101);
         mishaps = new Mishaps(seed, this::areActive);
     }
 
@@ -59,9 +61,14 @@ final class Bugs {
     }
 
     /** A timer that always throws is failed, and any other turn is retried. */
-    static CompletableFuture<AdminReply> decide(AdminClient operator, int kernel, ParkedTurn turn) {
+    CompletableFuture<AdminReply> decide(AdminClient operator, int kernel, ParkedTurn turn) {
         boolean isHopeless = turn.failure().type().equals(Actor.Tantrum.class.getSimpleName());
-        return operator.ask(Decide.of(kernel, isHopeless ? Decide.Action.FAIL : Decide.Action.RETRY, turn.id()));
+        return operator.ask(decision(kernel, isHopeless ? Decide.Action.FAIL : Decide.Action.RETRY, turn.id()));
+    }
+
+    /** Its number comes from the seed. It becomes the key of a row, and so changes the sizes of batches. */
+    Decide decision(int kernel, Decide.Action action, long id) {
+        return new Decide(kernel, action, new long[] {id}, "", decisions.nextLong(1L << 62, Long.MAX_VALUE));
     }
 
     private void attend(World world, AdminClient operator, int kernel) {

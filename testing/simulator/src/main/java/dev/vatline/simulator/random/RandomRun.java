@@ -27,6 +27,7 @@ import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.Trace;
 import dev.vatline.simulator.World;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -71,6 +72,7 @@ public final class RandomRun {
     private final PunctualWitness witness = new PunctualWitness();
     private final List<Outsider> outsiders = new ArrayList<>();
     private final Map<String, Integer> homes = new HashMap<>(Map.of("director", -1));
+    private final List<Trace> traces = new ArrayList<>();
     private List<Step> history = List.of();
     private long faults;
     private boolean isRestored;
@@ -101,7 +103,14 @@ public final class RandomRun {
                 .flatMap(step -> step.events().stream())
                 .filter(Event.Delivered.class::isInstance)
                 .count();
-        return new Verdict(setting, deliveries, run.faults, run.isRestored, failure, run.history);
+        return new Verdict(
+                setting,
+                deliveries,
+                run.faults,
+                run.isRestored,
+                failure,
+                run.history,
+                run.traces.stream().map(Trace::fingerprint).toList());
     }
 
     private List<Violation> play() {
@@ -255,6 +264,7 @@ public final class RandomRun {
                 })
                 .start();
         started.set(world);
+        traces.add(world.trace());
         return world;
     }
 
@@ -389,7 +399,7 @@ public final class RandomRun {
     }
 
     /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */
-    private static void comeToRest(World world, List<Outsider> clients) {
+    private void comeToRest(World world, List<Outsider> clients) {
         AdminClient operator = world.operator("east");
         for (int round = 0; round < MOST_ROUNDS; round++) {
             long dials = dials(clients);
@@ -401,14 +411,16 @@ public final class RandomRun {
                 for (int kernel : world.kernelIds()) {
                     world.kernel(kernel)
                             .parkedTurns()
-                            .forEach(turn -> decisions.add(() -> world.await(Bugs.decide(operator, kernel, turn))));
+                            .forEach(turn ->
+                                    decisions.add(() -> world.await(recorder.bugs.decide(operator, kernel, turn))));
                 }
                 decisions.forEach(Runnable::run);
             } else if (census.failures() > 0) {
                 List<CompletableFuture<?>> dismissals = new ArrayList<>();
                 for (int kernel : world.kernelIds()) {
                     for (Unobserved failure : world.kernel(kernel).failures()) {
-                        dismissals.add(operator.ask(Decide.of(kernel, Decide.Action.DISMISS, failure.id())));
+                        dismissals.add(
+                                operator.ask(recorder.bugs.decision(kernel, Decide.Action.DISMISS, failure.id())));
                     }
                 }
                 dismissals.forEach(world::await);

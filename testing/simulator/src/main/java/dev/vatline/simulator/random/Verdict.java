@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isRestored whether a backup succeeded, and was played on from
  * @param failure what went wrong and how it came about, or null
+ * @param fingerprints of all packets and their times, for each world of the run
  */
 public record Verdict(
         Setting setting,
@@ -17,7 +18,8 @@ public record Verdict(
         long faults,
         boolean isRestored,
         @Nullable String failure,
-        List<Step> history) {
+        List<Step> history,
+        List<Long> fingerprints) {
     public boolean failed() {
         return failure != null;
     }

@@ -191,6 +191,16 @@ class RandomRunsTest {
     }
 
     @Test
+    void aSeedReproducesEveryPacketOfARunWithServicesTopicsAndAnOperatorsDecisions() {
+        Setting setting =
+                Setting.of(68_100_012, OptionalInt.empty()).withEvents().withServices();
+
+        assertThat(RandomRun.of(setting).fingerprints())
+                .isNotEmpty()
+                .isEqualTo(RandomRun.of(setting).fingerprints());
+    }
+
+    @Test
     void aNodeThatSendsBeforeItCommitsIsCaught() throws ReflectiveOperationException {
         ClassDesc leading = ClassDesc.of("dev.vatline.log.Leading");
         ClassDesc runnable = ClassDesc.of(Runnable.class.getName());
