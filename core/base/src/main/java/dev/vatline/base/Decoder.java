@@ -185,6 +185,11 @@ public final class Decoder {
         return length;
     }
 
+    /** The array that it reads, for those who {@linkplain #skipBytes copy nothing}. */
+    public byte[] array() {
+        return buffer;
+    }
+
     /** How far into its array it has read. */
     public int offset() {
         return offset;

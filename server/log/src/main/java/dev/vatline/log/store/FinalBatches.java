@@ -32,11 +32,7 @@ public final class FinalBatches {
 
     /** The payload of a {@link LogEntry.Kind#TENTATIVE}. */
     public static byte[] tentative(long finalIndex, byte[] note, byte[] lastPart) {
-        return new Encoder(note.length + lastPart.length + LogEntry.OVERHEAD_BYTES)
-                .number(finalIndex)
-                .bytes(note)
-                .bytes(lastPart)
-                .finish();
+        return new Encoder().number(finalIndex).bytes(note).bytes(lastPart).finish();
     }
 
     /** The payload of a {@link LogEntry.Kind#DECISION}. */

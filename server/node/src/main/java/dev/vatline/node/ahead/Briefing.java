@@ -27,13 +27,9 @@ public sealed interface Briefing {
     default byte[] encode() {
         return switch (this) {
             case Delegated delegated ->
-                start(delegated.packet.length + 24, 0)
-                        .number(delegated.awaited)
-                        .bytes(delegated.packet)
-                        .finish();
+                start(0).number(delegated.awaited).bytes(delegated.packet).finish();
             case Stored stored ->
-                start(48, 1)
-                        .number(stored.number)
+                start(1).number(stored.number)
                         .list(stored.needs, BatchId::write)
                         .list(stored.receivers, (kernel, out) -> out.number(kernel))
                         .finish();
@@ -53,7 +49,7 @@ public sealed interface Briefing {
                                 in.list(Decoder::count)));
     }
 
-    private Encoder start(int capacityBytes, int kind) {
-        return new Encoder(capacityBytes).number(kind).number(term()).number(finalThrough());
+    private Encoder start(int kind) {
+        return new Encoder().number(kind).number(term()).number(finalThrough());
     }
 }

@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.peer.PeerMessage.Replication;
 import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -28,7 +29,12 @@ final class Compression {
     }
 
     private byte[] lastPacket = new byte[HEAD_BYTES];
-    private byte[] lastBlock = {};
+
+    /** It starts with the block of {@link #lastPacket}. */
+    private byte[] block = {};
+
+    private int blockBytes;
+    private final Encoder out = new Encoder();
 
     /** Returns whichever form is shorter. {@link PeerMessage#decode} reads both. */
     byte[] encode(Replication message) {
@@ -37,20 +43,30 @@ final class Compression {
             return message.encode();
         }
         if (!Arrays.equals(packet, HEAD_BYTES, packet.length, lastPacket, HEAD_BYTES, lastPacket.length)) {
-            lastBlock = Library.LZ4.fastCompressor().compress(packet, HEAD_BYTES, packet.length - HEAD_BYTES);
-            lastPacket = packet;
+            compress(packet);
         }
-        if (HEAD_BYTES + lastBlock.length + Integer.BYTES >= packet.length) {
+        if (HEAD_BYTES + blockBytes + Integer.BYTES >= packet.length) {
             return message.encode();
         }
-        return new Encoder(lastBlock.length + HEAD_BYTES + 32)
-                .tag(PeerMessage.Tags.COMPRESSED_REPLICATION)
+        return out.tag(PeerMessage.Tags.COMPRESSED_REPLICATION)
                 .number(message.group())
                 .number(message.serial())
                 .number(packet.length - HEAD_BYTES)
-                .bytes(Arrays.copyOf(packet, HEAD_BYTES))
-                .bytes(lastBlock)
+                .number(HEAD_BYTES)
+                .raw(packet, 0, HEAD_BYTES)
+                .number(blockBytes)
+                .raw(block, 0, blockBytes)
                 .finish();
+    }
+
+    private void compress(byte[] packet) {
+        LZ4Compressor compressor = Library.LZ4.fastCompressor();
+        int mostBytes = compressor.maxCompressedLength(packet.length - HEAD_BYTES);
+        if (block.length < mostBytes) {
+            block = new byte[mostBytes];
+        }
+        blockBytes = compressor.compress(packet, HEAD_BYTES, packet.length - HEAD_BYTES, block, 0, block.length);
+        lastPacket = packet;
     }
 
     /** Reads what follows the tag. */
@@ -60,9 +76,11 @@ final class Compression {
         int length = in.below(MOST_BYTES);
         byte[] head = in.bytes();
         byte[] packet = Arrays.copyOf(head, head.length + length);
-        byte[] block = in.bytes();
+        int size = in.skipBytes();
         try {
-            if (Library.LZ4.safeDecompressor().decompress(block, 0, block.length, packet, head.length, length)
+            if (Library.LZ4
+                            .safeDecompressor()
+                            .decompress(in.array(), in.offset() - size, size, packet, head.length, length)
                     != length) {
                 throw new MalformedException("a compressed packet is shorter than it says");
             }
