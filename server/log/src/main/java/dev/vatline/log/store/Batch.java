@@ -54,6 +54,22 @@ public final class Batch {
         }
 
         Cell next() {
+            return read(null);
+        }
+
+        /** Reads as many writes as fit, and returns how many. It uses the array's cells again, and the memory of all earlier keys. */
+        int next(Cell[] cells) {
+            System.arraycopy(keys, keyFrom, keys, 0, keyTo - keyFrom);
+            keyTo -= keyFrom;
+            keyFrom = 0;
+            int count = 0;
+            for (; count < cells.length && hasNext(); count++) {
+                cells[count] = read(cells[count]);
+            }
+            return count;
+        }
+
+        private Cell read(@Nullable Cell spent) {
             int first = in.tag();
             int kind = first & ((1 << KIND_BITS) - 1);
             int shared = first >> KIND_BITS;
@@ -67,7 +83,7 @@ public final class Batch {
                 throw Decoder.unknown("key", shared);
             }
             int valueLength = kind == DELETE ? 0 : in.skipBytes();
-            Cell cell = new Cell(keys, keyFrom, keyTo, kind == INSERT);
+            Cell cell = Cell.reusing(spent, keys, keyFrom, keyTo, kind == INSERT);
             cell.setValue(kind == DELETE ? null : whole, in.offset() - valueLength, in.offset());
             cell.isPatch = kind == PATCH;
             return cell;

@@ -38,10 +38,7 @@ final class BatchApplier {
     void apply(List<byte[]> parts) {
         Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
         for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
-            int count = 0;
-            while (count < cells.length && reader.hasNext()) {
-                cells[count++] = reader.next();
-            }
+            int count = reader.next(cells);
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
                 apply(cells[index]);

@@ -7,16 +7,16 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. Using one
- * again would cost more, since the collector needs a memory fence at each reference that is stored in an old object.
+ * A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. None is used
+ * again after its batch, since the collector needs a memory fence at each reference that is stored in an old object.
  */
 public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** What a cell with arrays of its own takes, besides their contents. */
     static final int HEAP_BYTES = 80;
 
-    final byte[] keys;
-    final int keyFrom;
-    final int keyTo;
+    byte[] keys;
+    int keyFrom;
+    int keyTo;
 
     /** Null for a deletion. */
     byte @Nullable [] values;
@@ -25,7 +25,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     int valueTo;
 
     /** Whether there is known to be no older row with this key beneath it. */
-    final boolean isFresh;
+    boolean isFresh;
 
     /** Whether the value is a {@link Patch}. That is only ever so in a batch of the log. */
     boolean isPatch;
@@ -53,6 +53,22 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** One to search with, or a deletion. */
     Cell(byte[] key) {
         this(key, null, false);
+    }
+
+    /** A deletion, until it is given a value. It is made of {@code spent}, if there is one, which nothing may refer to any more. */
+    static Cell reusing(@Nullable Cell spent, byte[] keys, int keyFrom, int keyTo, boolean isFresh) {
+        if (spent == null) {
+            return new Cell(keys, keyFrom, keyTo, isFresh);
+        }
+        spent.keys = keys;
+        spent.keyFrom = keyFrom;
+        spent.keyTo = keyTo;
+        spent.isFresh = isFresh;
+        spent.setValue(null, 0, 0);
+        spent.isPatch = false;
+        spent.ownsArrays = false;
+        spent.hash = 0;
+        return spent;
     }
 
     @Override
