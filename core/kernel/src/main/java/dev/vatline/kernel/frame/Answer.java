@@ -16,6 +16,11 @@ import java.util.List;
 public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements Resolution {
     private static final long[] SOLE = {Names.host(1)};
 
+    public Answer {
+        // As in a parcel.
+        copies = List.copyOf(copies);
+    }
+
     public static Answer of(Outcome.Failure failure) {
         return new Answer(failure, List.of(), Via.NONE);
     }

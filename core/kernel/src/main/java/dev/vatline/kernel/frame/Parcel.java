@@ -7,6 +7,11 @@ import java.util.List;
 
 /** A message on its way, with a copy of each reference that it mentions, directly or through a settled promise. */
 public record Parcel(Value value, List<Copy> copies) {
+    public Parcel {
+        // With a third class of list, each look at one would be a search among its interfaces.
+        copies = List.copyOf(copies);
+    }
+
     public long sizeBytes() {
         return Long.BYTES + value.sizeBytes() + Copy.sizeBytes(copies);
     }
