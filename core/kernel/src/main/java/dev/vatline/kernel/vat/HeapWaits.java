@@ -9,6 +9,7 @@ import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.List;
 
 /**
@@ -71,18 +72,26 @@ public final class HeapWaits {
     /** About what the entries of a turn's references take. It fetches none of them. */
     public long entryBytes(List<Act> acts, Outcome outcome, long object, Rules.Rights rights) {
         long references = 2L * outcome.references().length;
-        for (Act act : acts) {
-            long count = HeldTurn.valueOf(act).references().length;
-            references += switch (act) {
-                case Act.Send _, Act.Resolve _ -> 2 * count;
-                case Act.Save save
-                when save.object() == object && !heap.isLight(count * Caps.REFERENCE_BYTES) ->
-                    Rules.notSavedBefore(rights, save.state().references()).length;
-                case Act.Await await -> Math.max(count, await.promises().length);
-                case Act.Answer answer -> 2L * answer.outcome().references().length;
-                default -> count;
-            };
+        for (int i = 0; i < acts.size(); i++) {
+            references += entries(acts.get(i), object, rights);
         }
         return references * Caps.REFERENCE_BYTES;
+    }
+
+    /** As a switch with a guard inside the loop, this could not always be optimized, and was then left to the interpreter. */
+    private long entries(Act act, long object, Rules.Rights rights) {
+        if (act instanceof Act.Send send) {
+            return 2L * send.message().references().length;
+        } else if (act instanceof Act.Save(long saved, Value state)) {
+            long[] references = state.references();
+            return saved == object && !heap.isLight((long) references.length * Caps.REFERENCE_BYTES)
+                    ? Rules.notSavedBefore(rights, references).length
+                    : references.length;
+        } else if (act instanceof Act.Await await) {
+            return Math.max(await.message().references().length, await.promises().length);
+        } else if (act instanceof Act.Answer answer) {
+            return 2L * answer.outcome().references().length;
+        }
+        return (act instanceof Act.Resolve ? 2L : 1L) * HeldTurn.valueOf(act).references().length;
     }
 }
