@@ -49,16 +49,16 @@ final class HeldTurn {
         this.isContinuation = isContinuation;
         this.approval = approval;
         this.whenForgotten = whenForgotten;
-        turn = new Turn(
-                ran.acts().stream().map(this::drafted).toList(),
-                drafted(ran.outcome()),
-                Turn.Parked.NO,
-                ran.resolver());
-        firstDueMillis = ran.acts().stream()
-                .mapToLong(act -> act instanceof Act.Await await ? await.deadlineMillis() : Act.Await.NEVER)
-                .map(deadlineMillis -> Math.max(deadlineMillis, store.timeMillis()))
-                .min()
-                .orElse(Act.Await.NEVER);
+        List<Act> acts = new ArrayList<>(ran.acts().size());
+        long dueMillis = Act.Await.NEVER;
+        for (Act act : ran.acts()) {
+            acts.add(drafted(act));
+            if (act instanceof Act.Await await) {
+                dueMillis = Math.min(dueMillis, await.deadlineMillis());
+            }
+        }
+        turn = new Turn(acts, drafted(ran.outcome()), Turn.Parked.NO, ran.resolver());
+        firstDueMillis = Math.max(dueMillis, store.timeMillis());
     }
 
     /** Whether a turn has a value that is larger than a part. */
@@ -73,11 +73,11 @@ final class HeldTurn {
 
     /** Roughly what it takes in memory. */
     static long sizeBytes(Turn turn) {
-        return OVERHEAD_BYTES
-                + (turn.outcome() instanceof Outcome.Data(Value result) ? result.sizeBytes() : 0)
-                + turn.acts().stream()
-                        .mapToLong(act -> OVERHEAD_BYTES + valueOf(act).sizeBytes())
-                        .sum();
+        long bytes = OVERHEAD_BYTES + (turn.outcome() instanceof Outcome.Data(Value result) ? result.sizeBytes() : 0);
+        for (Act act : turn.acts()) {
+            bytes += OVERHEAD_BYTES + valueOf(act).sizeBytes();
+        }
+        return bytes;
     }
 
     static Value valueOf(Act act) {
