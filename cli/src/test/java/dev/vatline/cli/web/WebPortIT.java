@@ -455,6 +455,8 @@ class WebPortIT {
                 400,
                 "[" + sound + "," + keyed("\u00e9", add("play-0", 0)) + "]",
                 400,
+                "[" + sound + "," + keyed("padded ", add("play-0", 0)) + "]",
+                400,
                 "[" + sound + "," + keyed("k", "{'vat': 'play-0'}") + "]",
                 400,
                 "[" + (sound + ",").repeat(1000) + sound + "]",

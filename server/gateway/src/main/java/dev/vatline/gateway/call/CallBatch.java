@@ -18,15 +18,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.regex.Pattern;
 
 /** Many keyed calls in one POST. Each is what a POST to {@code /call} with its key would be, and has its own outcome. */
 public final class CallBatch {
     private static final int BODY_BYTES = 1 << 20;
     private static final int RESULTS_BYTES = 4 << 20;
-
-    /** What a header and JSON spell alike. */
-    private static final Pattern KEY = Pattern.compile("[ -~]{1," + KeyedCalls.KEY_CHARS + "}");
 
     private static final String FORM =
             "send {\"calls\": [{\"key\": KEY, \"vat\": NAME, \"method\": NAME, \"arguments\": [...]}, ...]}";
@@ -71,9 +67,10 @@ public final class CallBatch {
     private static KeyedSender.Item item(Object json, int index, SharedCall part) {
         if (!(json instanceof Map<?, ?> call
                 && call.get("key") instanceof String key
-                && KEY.matcher(key).matches())) {
-            throw malformed("calls[%d] has no key of 1 to %d printable ASCII characters"
-                    .formatted(index, KeyedCalls.KEY_CHARS));
+                && RequestKeys.isSameInHeader(key))) {
+            throw malformed(
+                    "calls[%d] has no key of 1 to %d printable ASCII characters, without spaces or quotes around them"
+                            .formatted(index, KeyedCalls.KEY_CHARS));
         }
         Map<?, ?> order = new LinkedHashMap<>(call);
         order.remove("key");

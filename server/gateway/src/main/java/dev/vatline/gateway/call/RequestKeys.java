@@ -16,6 +16,7 @@ final class RequestKeys {
     static final String OUTCOMES = "/call/";
 
     private static final Pattern QUOTED = Pattern.compile("^\"(.*)\"$");
+    private static final Pattern PRINTABLE = Pattern.compile("[ -~]*");
     private static final Pattern RESPOND_ASYNC = Pattern.compile("(?i)(^|,)\\s*+respond-async\\s*+($|[,;])");
 
     private RequestKeys() {}
@@ -54,6 +55,14 @@ final class RequestKeys {
         return inPath.isEmpty()
                 ? address.parameters().getOrDefault("key", List.of("")).getFirst()
                 : inPath;
+    }
+
+    /** Whether a header with this text names the same key. If not, a batch's call that was repeated alone would run again. */
+    static boolean isSameInHeader(String key) {
+        return fits(key)
+                && PRINTABLE.matcher(key).matches()
+                && key.equals(key.strip())
+                && !QUOTED.matcher(key).matches();
     }
 
     static boolean prefersNotToWait(Request request) {
