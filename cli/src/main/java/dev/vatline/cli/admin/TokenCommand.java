@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.base.Versions;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.access.Holders;
@@ -143,7 +144,7 @@ public final class TokenCommand {
         // A cluster that cannot be named must leave no secret behind.
         var _ = operator.client();
         if (keysIn != null) {
-            grant = grant.withKeysIn(Optional.of(operator.metadata().map().shardsIn(keysIn)));
+            grant = grant.withKeysIn(Optional.of(shardsForKeys(operator.metadata(), keysIn)));
         }
         issue(new Token(name, writeSecret(file), grant, expiryMillis), file, operator::amend, () -> readMap(operator));
         System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
@@ -195,6 +196,14 @@ public final class TokenCommand {
         System.out.println("The holder " + holder
                 + calls.map(most -> " may now make " + most + " calls a second at each node.")
                         .orElse(" now has no rate."));
+    }
+
+    /** A map's leader of 0.5.0 would ignore them, and make a holder whose keys are everywhere for good. */
+    static List<Integer> shardsForKeys(ClusterMetadata metadata, String region) {
+        if (metadata.clusterVersion() < Versions.V6) {
+            throw new IllegalStateException("--keys-in needs cluster version 6");
+        }
+        return metadata.map().shardsIn(region);
     }
 
     private static List<String> patterns(List<String> names) {

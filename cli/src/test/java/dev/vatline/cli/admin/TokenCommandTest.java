@@ -3,6 +3,7 @@ package dev.vatline.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Versions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What becomes of the secret when {@code token create} fails. */
+/** How {@code token create} fails, and what then becomes of the secret. */
 class TokenCommandTest {
     private static final Token TOKEN = token("a secret");
 
@@ -54,6 +55,15 @@ class TokenCommandTest {
                         TokenCommand.issue(TOKEN, file, unanswered, () -> new AdminReply.Unavailable("no leader")))
                 .hasMessageContaining("the token new may exist");
         assertThat(file).hasContent("a secret");
+    }
+
+    @Test
+    void keysInOneRegionAreRefusedBeforeTheRaiseWhoeverLeadsTheMap() {
+        var metadata = world.node("east-0").metadata();
+
+        assertThat(TokenCommand.shardsForKeys(metadata, "east")).isNotEmpty();
+        assertThatThrownBy(() -> TokenCommand.shardsForKeys(metadata.withClusterVersion(Versions.V5), "east"))
+                .hasMessageContaining("needs cluster version 6");
     }
 
     /** Asks for {@link #TOKEN} and gets no answer, while the map makes {@code made}. */
