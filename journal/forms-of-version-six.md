@@ -27,7 +27,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | Notes after a value that say which texts are times | `notesTimes`, in a vat and in a client. A client of 0.5.0 reads them as dates that apply nowhere. |
 | The host's `postOnce`, `startPosts`, `replyToPosts` and `resultsOfUsedKey` | `KeyedSender` in the gateway |
 | The host's `placeOf`, `notePlace` and `findHere` | `Whereabouts.find` |
-| A grant with shards for its keys, and a shard's number after a key's holder | `TokenChanges` refuses such a token at 5. A map's leader of 0.5.0 ignores the shards, and makes an ordinary holder. |
+| A grant with shards for its keys, and a shard's number after a key's holder | `TokenChanges` refuses such a token at 5. So does `token create`, since a map's leader of 0.5.0 would ignore the shards. |
 | A service's table `traces` | `CallQueue` leaves it empty at 5. |
 | The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
 | The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |
@@ -83,7 +83,7 @@ The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gap
 - A client of 0.5.0 that died with an early keyed request can get `KeyReused`, as `UNKNOWN`, for a retry across the raise with [a vat's time](standard-forms.md#times).
 - A path with `~` or `$NAME` in a configuration is refused, where 0.5.0 took it literally. The changelog has the step.
 - While a node of 0.5.0 leads a program's registry, it makes any rollback by its own rules, also one with `--park`. It answers `token replace` with "unknown kind of Amendment", and changes nothing.
-- After the raise, 0.5.0's `export` and `abandon` refuse, and say why. Its other commands that were tried, `backup` among them, go on working.
+- After the raise, 0.5.0's `export` and `abandon` refuse, and say why. Its other commands go on working until the map has a form that they cannot decode. [Those that read it are then refused](crossings.md#second-reading).
 
 ## On real processes
 

@@ -396,6 +396,14 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
                 && !deny.denial().byDigest().equals(token.digest())) {
             return new AdminReply.Refused("a denial must name the token that sends it");
         }
+        if (clientsNewest < Versions.V6
+                && (request instanceof AdminRequest.ReadCharter || request instanceof AdminRequest.ListTokens)
+                && self.metadata().needsVersionSix()) {
+            // Without the parts that it cannot read, its backup would lose where a holder's keys are.
+            return new AdminReply.Refused(
+                    "this command is of release 0.5.0, and cannot read the map of a cluster that uses features of"
+                            + " version 6: use the nodes' release. If it has asked for a change, that may have been made");
+        }
         return self.isAlone() && !RequiredRoles.isTakenAlone(request) ? new AdminReply.Unavailable(Self.ALONE) : null;
     }
 

@@ -10,11 +10,13 @@ import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -316,6 +318,19 @@ public record ClusterMetadata(
     }
 
     /** The format and the cluster's version keep their places in every later format. */
+    /** Whether release 0.5.0 cannot decode it. */
+    public boolean needsVersionSix() {
+        return hasTail()
+                || tokens.stream().anyMatch(token -> token.callsPerSecond().isPresent())
+                || Stream.concat(tokens.stream().map(Token::grant), pastRights.stream())
+                        .anyMatch(grant ->
+                                grant.keyShards().isPresent() || grant.roles().contains(Role.HISTORY));
+    }
+
+    private boolean hasTail() {
+        return !unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS || !paused.isEmpty();
+    }
+
     public byte[] encode() {
         Encoder out = new Encoder(1024).tag(FORMAT).number(clusterVersion).number(fingerprint);
         layout.write(out);
@@ -326,7 +341,7 @@ public record ClusterMetadata(
         out.list(changes, AuditEntries::write);
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
         out.list(quotas, Quota::write);
-        if (!unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS || !paused.isEmpty()) {
+        if (hasTail()) {
             out.list(unclearNames, (name, to) -> to.text(name))
                     .list(callers, (holder, to) -> to.text(holder))
                     .number(historyDays)
