@@ -37,6 +37,7 @@ final class LostNodes {
     private static final String REFUSAL = "was lost, and an operator has abandoned it";
     private static final String SURVIVOR = "east";
     private static final int MOST_ATTEMPTS = 120;
+    private static final int MOST_OVERRIDES = 3;
 
     private final World world;
     private final Setting setting;
@@ -261,8 +262,17 @@ final class LostNodes {
             List<Integer> doomed = pair.abandonment(new Health(reports)).kernels();
             for (int group : pair.groupsThatMustWait(reports)) {
                 if (!doomed.contains(group)) {
-                    world.await(operator.ask(Operator.losslessOverride(world, group)));
+                    override(operator, group);
                 }
+            }
+        }
+    }
+
+    /** A node that stalls twice in a few seconds seems to be cut off, so a refused operator repeats the command. */
+    private void override(AdminClient operator, int group) {
+        for (int left = MOST_OVERRIDES; left > 0; left--) {
+            if (!(world.await(operator.ask(Operator.losslessOverride(world, group))) instanceof AdminReply.Refused)) {
+                return;
             }
         }
     }
