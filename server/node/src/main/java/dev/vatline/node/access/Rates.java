@@ -4,6 +4,8 @@ import dev.vatline.base.Names;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
+import dev.vatline.values.service.LaneName;
+import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.CallRate;
@@ -30,6 +32,9 @@ public final class Rates {
 
     /** What a web port asks of a host on its own account. */
     private static final Set<String> UNCOUNTED = Set.of("newTickets", "useTickets");
+
+    /** What a client sends to a service on its own account. A worker whose exchanges waited would be taken for dead. */
+    private static final Set<String> UPKEEP = Set.of(WorkerDesk.EXCHANGE, LaneName.FLUSH);
 
     /** One holder's count. */
     public final class Meter implements CallRate {
@@ -63,7 +68,7 @@ public final class Rates {
             long toOthers = 0;
             for (Act act : acts) {
                 if (act instanceof Act.Send send && !Names.isHost(send.target())) {
-                    toOthers++;
+                    toOthers += UPKEEP.contains(Values.methodOf(send.message())) ? 0 : 1;
                 } else if (act instanceof Act.Send send) {
                     toHosts += callsIn(send.message());
                 }

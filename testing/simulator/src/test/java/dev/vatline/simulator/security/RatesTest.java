@@ -3,6 +3,7 @@ package dev.vatline.simulator.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
@@ -18,18 +19,25 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.simulator.node.Traffic;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A holder's rate delays its sessions, and nothing else. A tally refuses a call that is repeated or out of order. */
 class RatesTest {
+    interface Screening extends Remote {
+        Promise<Integer> clear(int number);
+    }
+
     private World world;
     private Operator operator;
     private Client admin;
@@ -100,6 +108,42 @@ class RatesTest {
 
         assertThat(client.await(calls.getLast())).isEqualTo(1000);
         assertThat(secondsSince(startNanos)).isLessThan(3);
+    }
+
+    @Test
+    void aWorkerWithALowRateKeepsALongAttempt() {
+        assertThatALongAttemptIsAnsweredBeside(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a worker's heartbeats wait behind its session's calls",
+            withExceptions = AssertionError.class)
+    void aWorkerKeepsALongAttemptWhileItsOwnSessionIsOverItsRate() {
+        assertThatALongAttemptIsAnsweredBeside(20);
+    }
+
+    private void assertThatALongAttemptIsAnsweredBeside(int ownCalls) {
+        start(World.plan());
+        world.createService("screening", ServicePolicy.DEFAULT.withAttempts(1));
+        operator.amend(new MetadataChange.Issue(
+                new Token("ann", Tokens.digest(TokenKey.PREFIX + "ann"), new Grant("ann", true, Grant.ALL))));
+        limit(1);
+        Client worker = connect("ann");
+        var _ = worker.serve("screening", Screening.class, number -> {
+            var answer = new CompletableFuture<Integer>();
+            world.after(Duration.ofSeconds(8), () -> answer.complete(number));
+            return worker.promise(answer);
+        });
+        world.run(Duration.ofSeconds(5));
+        Promise<Integer> call =
+                admin.service("screening", Screening.class, "lane").clear(7);
+        world.run(Duration.ofSeconds(1));
+
+        var _ = count(worker, ownCalls);
+        world.runUntil(call::isSettled);
+
+        assertThat(call.failure()).isEmpty();
     }
 
     /** Each new leader's node allows one more second's worth. */
