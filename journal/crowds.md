@@ -76,3 +76,16 @@ All twelve of its seeds fail if a timer may pass its vat's line. The bare kernel
 ## Changed tests
 
 `BystandersTest.herTimerDoesNotWaitForThoseOfSeveralVats*` now passes. `SendQueueTest` passes envelopes where it passed flows.
+
+## Second reading
+
+This was an independent reading, by a model.
+
+| Looked at | Result |
+|---|---|
+| A vat's order of timers across both tables | Nothing found. `CrowdStormTest` now also raises its kernels one by one while timers are set and vats move. 60 such runs passed. |
+| Free answers | A packet's cost was shared out among the frames that it completed. So one small answer also freed the 128 KiB of an unfinished large call behind it. Each chunk is now counted by itself. |
+| A hot object's queue | Nothing found, by reading. Each queue keeps its positions in order, and the gate decides the rest. |
+| [Old skips](skipping-lost-numbers.md) | Nothing found, by reading. `Leftovers` now allows any number of them, which the design needs, and `SkipsTest` counts them exactly. |
+| The other changed tests | They are as strict. |
+| An own queue for a flow that has added under 64 KiB, in place of the merged one | Not built. Each such frame splits the merged queue's run, so thousands of modest payers could use up the 16,384 stored runs, after which all flows share. It needs a measurement first. |

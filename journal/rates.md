@@ -14,3 +14,13 @@ The web port has a count of its own, which only decides on 429. What it lets thr
 Tickets are not counted there, or a POST with no key would cost three calls.
 
 `RatesTest` has sessions under crashes, resets and partitions, with a tally that refuses any call out of order. `WebPortIT` has the 429.
+
+## Second reading
+
+This was an independent reading, by a model.
+
+| Looked at | Result |
+|---|---|
+| The certainty of a 429 with a key | `UNKNOWN` is right. The port refuses before it looks the key up, so it cannot tell a first attempt from a retry whose answer was lost. Looking it up would cost the call that the rate is there to save. A batch counts as keyed. |
+| A worker whose holder has a rate | At 1 or 2 calls a second its heartbeats alone were over the rate, and an attempt of 8 s ended with "its worker's silence". Exchanges and flushes are no longer counted. |
+| The same, with other calls waiting in its session | The heartbeats wait behind those. That is a known issue. A second connection for the worker would end it. |

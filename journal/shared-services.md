@@ -27,3 +27,11 @@ A call that expires behind others in its lane is answered at once, and stays in 
 Clients have no such block yet, since `once` would have to say whether a retry with a later deadline is the same request.
 
 `SharedServicesTest` checks under faults that every call ends, and that no call which is `NOT_RUN` was ever attempted.
+
+## Second reading
+
+This was an independent reading, by a model. It found no history in which a call is `NOT_RUN` and was attempted. A restored cluster says `UNKNOWN` here too.
+
+It found one hang. Whether a ready call gets a place depends on the version that the *node* knows, which can go back when a service moves or its kernel changes its leader just after the raise.
+The call then had no place, while its lane still had the row of an earlier one, so it was never handed out. The queue now asks whether the place itself exists.
+`SharedServicesTest` has that case, and the refusal of a deadline at version 5.

@@ -118,3 +118,11 @@ They are in `simulator/src/test`, and all run in the normal build. To run one wi
 | `ReproducibilityTest` | A seed gives the same packets at the same times, also in another JVM | |
 | `ScaleTest` | What a node pays for the size of its cluster | `-Dnodes=1000`, with a heap of a few GiB |
 | `FuzzTest` | The decoders of frames, sessions, values, envelopes, log records and log files survive damaged input | `simulator/fuzz TARGET SECONDS` runs Jazzer |
+
+## A number that did not come from the seed
+
+Two batches of the same 150 seeds differed in four histories. Dumping every packet of one seed twice showed the first difference in an operator's `Decide`, whose number was truly random.
+That number always took the same bytes, which was thought to be enough. But it is the key of a row, and a batch's length depends on the keys in it, so a packet had 220 bytes in one run and 221 in the other.
+
+The random runs now take the number from their seed. The tests of repetition had compared only histories, which a small difference seldom reaches. A verdict now has the fingerprint of every packet too.
+A test that uses `Decide.of` or `Incidents` still has a fresh number.

@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,10 +24,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Crowds of timers and of calls, on slow kernels that crash and lose their links, while vats move. Parts are small, so few make a crowd. */
 class CrowdStormTest {
     private static final int VATS = 36;
+    private static final Settings SMALL_PARTS = Settings.DEFAULT.withChunkBytes(4 << 10);
 
     private record Timer(int number, long dueMillis, long id) {}
 
-    private final Script script = new Script(Settings.DEFAULT.withChunkBytes(4 << 10));
+    private Script script = new Script(SMALL_PARTS);
     private final List<Long> vats = new ArrayList<>();
 
     /** Zero once a vat has been moved. */
@@ -38,6 +41,25 @@ class CrowdStormTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void eachVatsTimersFireOnceAndInOrder(long seed) {
+        assertThatTimersFireOnceAndInOrder(seed, _ -> {});
+    }
+
+    /** Each kernel is raised in a round of its own, so vats also move from version 6 to version 5. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void timersFromBeforeAndAfterTheRaiseFireOnceAndInOrder(long seed) {
+        script = new Script(SMALL_PARTS, 3, Versions.V5);
+        assertThatTimersFireOnceAndInOrder(seed, round -> {
+            Machine first = script.rig.machines.get(1);
+            if (round >= 12) {
+                script.rig.raiseVersion();
+            } else if (round >= 5) {
+                first.use(kernel -> kernel.raiseVersion(Versions.V6));
+            }
+        });
+    }
+
+    private void assertThatTimersFireOnceAndInOrder(long seed, IntConsumer beforeRound) {
         SplittableRandom dice = new SplittableRandom(seed);
         makeVats();
         long startMillis = script.rig.clock.wallMillis() + 20_000;
@@ -65,6 +87,7 @@ class CrowdStormTest {
             onCommit(play, () -> fired.get(play.number() % VATS).add(play.number()));
         });
         for (int round = 0; round < 20; round++) {
+            beforeRound.accept(round);
             for (int vat = 0; vat < VATS; vat++) {
                 long dueMillis = dice.nextInt(4) == 0
                         ? startMillis + dice.nextInt(1_000)
