@@ -1,5 +1,7 @@
 package dev.vatline.simulator.random;
 
+import static java.lang.constant.ConstantDescs.CD_byte;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -205,15 +207,18 @@ class RandomRunsTest {
         ClassDesc leading = ClassDesc.of("dev.vatline.log.Leading");
         ClassDesc runnable = ClassDesc.of(Runnable.class.getName());
         ClassDesc doesNothing = ClassDesc.of(Thread.class.getName());
+        MethodTypeDesc append = MethodTypeDesc.of(CD_void, CD_byte.arrayType(), CD_int, runnable);
         Ablation hasty = new Ablation(
                 "dev.vatline.log.Leading",
-                "commit",
+                "append",
                 code -> code.aload(0)
+                        .aload(1)
+                        .iload(2)
                         .new_(doesNothing)
                         .dup()
                         .invokespecial(doesNothing, INIT_NAME, MTD_void)
-                        .invokevirtual(leading, Ablation.ORIGINAL, MethodTypeDesc.of(CD_void, runnable))
-                        .aload(1)
+                        .invokevirtual(leading, Ablation.ORIGINAL, append)
+                        .aload(3)
                         .invokeinterface(runnable, "run", MTD_void)
                         .return_());
         LongFunction<String> symptom = hasty.copyOf(Symptom.class);
