@@ -24,6 +24,7 @@ final class EventLedger {
     /** For each request that may emit, the subscribers that must get its entries. */
     private final Map<String, Set<String>> owed = new HashMap<>();
 
+    private final Set<String> endedEarly = new TreeSet<>();
     private final List<String> keys = new ArrayList<>();
     private final List<Line> confirmed = new ArrayList<>();
     private final Map<Place, Event<Line>> firsts = new HashMap<>();
@@ -40,6 +41,11 @@ final class EventLedger {
 
     void unsubscribed(String subscriber) {
         subscribers.remove(subscriber);
+    }
+
+    /** For a vat that is ended while requests may be under way. */
+    void ending(String vat) {
+        endedEarly.add(vat);
     }
 
     void asked(String key, boolean isUndone) {
@@ -85,9 +91,11 @@ final class EventLedger {
         require(methods.containsAll(ran), "lacks some of " + ran + " in its history", turns);
         require(Set.copyOf(methods).size() == methods.size(), "repeats a turn in its history", turns);
         for (Story.Turn turn : turns) {
-            // A message that was waiting for its object when the vat ended is recorded as failed, and must have had no
-            // effect.
-            boolean wasCutOff = String.valueOf(turn.result()).startsWith("VatEnded") && !ran.contains(turn.method());
+            // A message that waited for its object when its vat ended is recorded as failed, and had no effect.
+            boolean wasCutOff = endedEarly.contains(turn.vat())
+                    && String.valueOf(turn.result()).startsWith("VatEnded")
+                    && !ran.contains(turn.method())
+                    && !(turn.method().equals("post") && turns.size() > 1);
             boolean wasUndone = wasCutOff || (turn.method().equals("post") && !owed.containsKey(key));
             require(
                     key.equals(turn.requestKey())

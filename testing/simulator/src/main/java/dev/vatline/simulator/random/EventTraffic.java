@@ -179,6 +179,7 @@ final class EventTraffic {
             unfinished.add(client.future(client.frontDesk().changeSubscriber(TOPIC, "late", true))
                     .thenRun(() -> ledger.subscribed("late")));
         } else if (done == MOST_ACTS * 3 / 4) {
+            ledger.ending(VATS.getLast());
             unfinished.add(client.future(client.end(VATS.getLast())));
         } else if (done == MOST_ACTS - 1 && dice.nextBoolean()) {
             ledger.unsubscribed("slow");

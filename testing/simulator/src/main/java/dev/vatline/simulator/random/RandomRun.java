@@ -79,6 +79,7 @@ public final class RandomRun {
     private @Nullable LostNodes loss;
     private final Set<String> survivors = new TreeSet<>();
     private boolean areFaultsOn;
+    private boolean isSkipping;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -212,7 +213,15 @@ public final class RandomRun {
 
     /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */
     private boolean mayStall() {
-        return areFaultsOn || !setting.chores().contains(Chore.OUTLIVE);
+        return !isSkipping && (areFaultsOn || !setting.chores().contains(Chore.OUTLIVE));
+    }
+
+    /** A client hangs up on a stalled node. If the time then jumped by an hour, its session would rightly expire. */
+    private void skipWithoutStalls(World world, Duration time) {
+        isSkipping = true;
+        world.run(Duration.ofNanos(2 * Setting.STALL_NANOS));
+        world.skip(time);
+        isSkipping = false;
     }
 
     private void loseNodes(World world, Operator operator, String mayHaveEnded) {
@@ -306,7 +315,7 @@ public final class RandomRun {
 
     private List<Violation> judge(World world, List<Outsider> clients, Step... premises) {
         if (setting.chores().contains(Chore.EMIT)) {
-            world.skip(EventTraffic.UNTIL_SWEPT);
+            skipWithoutStalls(world, EventTraffic.UNTIL_SWEPT);
         }
         comeToRest(world, clients);
         history = recorder.history(

@@ -48,7 +48,7 @@ public record Setting(
     private static final int SLOW_PACE_MILLIS = 700;
 
     private static final long QUICK_TURN_NANOS = 200_000;
-    private static final long STALL_NANOS = 8_000_000_000L;
+    static final long STALL_NANOS = 8_000_000_000L;
     private static final long SLOW_TURN_NANOS = 20_000_000;
 
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
