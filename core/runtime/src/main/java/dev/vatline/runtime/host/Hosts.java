@@ -149,7 +149,7 @@ record Hosts(
     }
 
     /** A retired kernel keeps its host, and so does an alias. */
-    private IntStream liveKernels() {
+    IntStream liveKernels() {
         return IntStream.range(0, topology.regions().size()).filter(kernel -> !topology.isAbandoned(kernel));
     }
 

@@ -14,7 +14,7 @@ import java.util.TreeSet;
  */
 record Subscriptions(Table<String, Listing> topics, Hosts hosts)
         implements Calls.OfSubscriptions, Steps.OfSubscriptions {
-    /** Who reads a topic, and the kernels that have had entries of it. */
+    /** Who reads a topic, and the kernels that have a copy of that list. */
     record Listing(Set<String> subscribers, Set<Integer> kernels) {}
 
     /** One turn may read a batch for each. */
@@ -32,6 +32,10 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
             throw new Refusal(subscriber + " is no subscriber of " + topic);
         } else if (isWanted && listing.subscribers.add(subscriber) && listing.subscribers.size() > MOST_SUBSCRIBERS) {
             throw new Refusal("a topic can have " + MOST_SUBSCRIBERS + " subscribers");
+        }
+        if (isWanted) {
+            // If this shard is abandoned, its heir has only the survivors' copies of the list.
+            hosts.liveKernels().forEach(listing.kernels::add);
         }
         return publish(topic, listing);
     }

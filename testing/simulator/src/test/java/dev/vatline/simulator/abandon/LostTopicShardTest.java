@@ -8,6 +8,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.topic.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,23 @@ class LostTopicShardTest {
 
         site.world.runUntil(() -> heard.size() == 2);
         assertThat(heard).containsExactly("before", "after");
+    }
+
+    @Test
+    void aSubscriptionOutlivesItsShardThoughNoSurvivorHasHadAnEntry() {
+        String topic = site.nameInShard(2);
+        String reader = site.nameInShard(0);
+        List<String> heard = new ArrayList<>();
+        client.await(client.frontDesk().createService(reader, ServicePolicy.DEFAULT, Optional.of("east")));
+        var _ = client.subscribe(reader, String.class, events -> events.forEach(event -> heard.add(event.item())));
+        site.world.subscribe(topic, reader);
+
+        site.abandonTheSouth();
+        site.tools.start().run(true);
+        site.world.subscribe(topic, Subscriber.DISCARD);
+        say("after", 1, topic);
+
+        assertThat(heard).containsExactly("after");
     }
 
     private void say(String vat, int kernel, String topic) {
