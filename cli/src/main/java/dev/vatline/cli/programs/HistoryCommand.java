@@ -9,7 +9,6 @@ import dev.vatline.wire.Requester;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ public final class HistoryCommand extends Connected {
                                 .collect(Collectors.joining("\n")));
     }
 
-    private static String describe(Story.Turn turn) {
+    static String describe(Story.Turn turn) {
         String arguments = turn.arguments() == null
                 ? "too large to keep"
                 : turn.arguments().stream().map(HistoryCommand::json).collect(Collectors.joining(", "));
@@ -55,7 +54,7 @@ public final class HistoryCommand extends Connected {
         return "%s  %s  %s %s%s(%s) %s  [%s %.12s]%s"
                 .formatted(
                         turn.time(),
-                        Objects.requireNonNullElse(turn.holder(), "unknown"),
+                        turn.holder() == null ? "unknown" : (turn.isDirect() ? "" : "for ") + turn.holder(),
                         turn.vat(),
                         turn.isStep() ? "step " : "",
                         turn.method(),

@@ -10,6 +10,7 @@ import { load } from "./fetched.js";
  * @property {"RETURNED" | "WENT_ON" | "FAILED"} ending
  * @property {unknown} result
  * @property {string | null} holder
+ * @property {boolean} isDirect
  * @property {string} program
  * @property {string} version
  */
@@ -19,6 +20,11 @@ export function setUpHistory() {
     event.preventDefault();
     load("#history", `history?key=${encodeURIComponent(find("#story-key").value.trim())}`, tell);
   });
+}
+
+/** @param {Turn} turn */
+function caller({ holder, isDirect }) {
+  return holder === null ? "unknown" : `${isDirect ? "" : "for "}${holder}`;
 }
 
 /** @param {Turn} turn */
@@ -34,7 +40,7 @@ function tell({ turns, hasMore }) {
   const told = table(
     [
       { title: "Time", value: (turn) => turn.time },
-      { title: "Caller", value: (turn) => turn.holder ?? "unknown" },
+      { title: "Caller", value: caller },
       { title: "Vat", value: (turn) => turn.vat },
       { title: "Method", value: (turn) => turn.method },
       { title: "Arguments", value: (turn) => (turn.arguments ? JSON.stringify(turn.arguments) : "too large") },
