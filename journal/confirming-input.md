@@ -42,3 +42,11 @@ It also remains in a cluster of three nodes or fewer, where doubt does not sprea
 **Tests.** `BusySleepersStormTest` suspends one or two machines of three layouts amid a client's calls, sometimes with a paused witness, and demands that it notice a packet that goes in with no answer and no doubt.
 It passed 1,188 further seeds, and `vatline sim --clocks` passed 100, though its kernels seldom read the time often enough to wait.
 `NewsGateTest` holds that an answer covers no later packet. No test was changed.
+
+## Second reading
+
+This was an independent reading, by a model, and it found no fault. It followed a question from the gate to its witnesses, a step of the time to the kernel, a late answer, a stop with packets waiting, and reports after a sleep.
+It ran the storm's usual seeds, and suspended no real process.
+
+It also read two neighbouring changes. A disk that loses over 2 GiB within a second [starts its default quota](turns-at-six.md#what-was-kept) up to a second late, which costs no answer.
+A host's turn opens each group of tables once, and `FormatsTest` reads the same tables as before, so it is as strict.

@@ -39,6 +39,8 @@ Lower thresholds save no compiling. They do it sooner, so a node is slower in it
 A start took 4.2 and 4.3 s of processor time, against 3.0 and 3.4. With them, the JVM's usual inlining kept the compiler at 0.67 cores.
 Only the first compiler made the loop a third slower, even at light load. Netty now uses `Unsafe`, and no longer saves memory in a heap of 512 MiB, which took 0.7% of a profile. Neither showed by itself.
 
+These runs were compiled by the profiles of the cache for quick starts, which [nodes now ignore](own-profiles.md).
+
 The watchdog's longer look applies in full from a heap of 512 MiB. A runaway call into the JDK is noticed up to 15 ms later there.
 
 ## An idle node

@@ -1,7 +1,7 @@
 # What a dense call costs in 0.6.0's safe configuration
 
 **Problem.** A dense call should take 0.6 of the processor time that 0.5.0 took, and `bench calls` should beat Pekko by a fifth. **The work on turns missed both.** It removed parts that were under 1% of a profile, and no gain in a whole call is shown.
-This page has the profile, so that the next attempt need not start from nothing. [The last one](missed-processor-aims.md) found the same flatness.
+This page has the profile, so that the next attempt need not start from nothing. [The last one](missed-processor-aims.md) found the same flatness, and [the next](own-profiles.md) took 3 to 5% off.
 
 ## The profile
 
