@@ -39,7 +39,7 @@ A result with references, or of over 4 KiB, still travels as a promise. It now p
 
 ## Previews may pass
 
-A client showed a preview only after all earlier events. A web port's session is shared, so under load nearly every preview was behind an event that waited for a commit. Its requests have no order, so its previews now pass.
+A client showed a preview only after all earlier events. A web port's session is shared, so under load nearly every preview was behind an event that waited for a commit. POSTs have no order, so their previews now pass. The results of a Cap'n Web batch have one, so none passes while such a batch uses the session.
 
 A Java client's preview passes only if all of that client's other unsettled promises are lookups, and it exports nothing. The earlier events can then only be lookups' answers, which come from other kernels and never had an order with the value.
 A busy client therefore still waits. The kernel could name the earlier events' promises, but that needs a new message. What is previewed has not changed, so [references still wait](bugs/a-previewed-reference-broke.md).

@@ -91,10 +91,9 @@ public final class Relay {
         return this;
     }
 
-    /** Lets a result that another kernel has committed be shown before earlier ones that its own kernel has yet to commit. */
-    public Relay inAnyOrder() {
-        session.onLoop(session::showInAnyOrder);
-        return this;
+    /** Whether a result that another kernel has committed may be shown before earlier ones that its own kernel has yet to commit. */
+    public void showInAnyOrder(boolean isUnordered) {
+        session.onLoop(() -> session.showInAnyOrder(isUnordered));
     }
 
     public Scope scope() {

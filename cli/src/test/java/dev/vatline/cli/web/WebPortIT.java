@@ -58,6 +58,11 @@ class WebPortIT {
         try (Client client = Client.connect(cluster.operatorOptions())) {
             Players.createRing(client, 3);
         }
+        tls = trusting(cluster);
+        http = following();
+    }
+
+    static SSLContext trusting(LocalCluster cluster) throws Exception {
         KeyStore trusted = KeyStore.getInstance("JKS");
         trusted.load(null, null);
         try (InputStream file = Files.newInputStream(cluster.operatorOptions().authority())) {
@@ -66,9 +71,9 @@ class WebPortIT {
         }
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(trusted);
-        tls = SSLContext.getInstance("TLS");
+        SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        http = following();
+        return tls;
     }
 
     @AfterAll

@@ -44,6 +44,7 @@ final class BatchTransport implements Transport {
         this.request = request;
         this.session = session;
         this.share = share;
+        session.keepOrderUntil(reply);
         conversation = new Conversation(
                 session.relay(), request.loop(), this, share, Relay.trace(request.header("traceparent")));
         ticker = request.loop().schedule(TICK_NANOS, this::tick);

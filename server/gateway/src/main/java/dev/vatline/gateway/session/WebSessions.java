@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -38,10 +39,12 @@ public final class WebSessions {
         private final TicketStock newTickets;
         private boolean holdsBack;
         private int users;
+        private int orderedUsers;
         private Loop.Timer expiry = () -> {};
 
         private Shared(Request request, Key key) {
-            this.relay = opener(request).get().inAnyOrder();
+            this.relay = opener(request).get();
+            relay.showInAnyOrder(true);
             this.loop = request.loop();
             this.key = key;
             share = memory.share();
@@ -54,6 +57,13 @@ public final class WebSessions {
 
         public Relay relay() {
             return relay;
+        }
+
+        /** For a request whose results have an order among them. Meanwhile, those of all other requests keep theirs too. */
+        public void keepOrderUntil(CompletionStage<?> end) {
+            orderedUsers++;
+            relay.showInAnyOrder(false);
+            var _ = end.whenComplete((_, _) -> relay.showInAnyOrder(--orderedUsers == 0));
         }
 
         boolean isInRegion(int kernel) {
