@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Refusal;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.simulator.Heap;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Isolated("it weighs the heap")
 class LeakAndLoopTest extends Scenario {
     private static final int PASSES_PER_TURN = 1_000;
+
+    /** Both ends of each of the four links in use keep a skip for each loss of power. */
+    private static final int SKIP_ROWS_PER_RESTART = 8;
 
     @Test
     void case17_promisesWhoseValuesHoldEachOtherComeToRest() {
@@ -111,12 +115,16 @@ class LeakAndLoopTest extends Scenario {
         pass(turns / 5, receive);
         Census early = stage.world().census();
         long earlyRows = stage.rowCount();
+        long earlySkips = stage.rowCount(Space.OLD_SKIPS);
         long earlyHeapBytes = Heap.liveBytes();
         pass(turns - turns / 5, receive);
 
         assertThat(received[0]).isEqualTo(turns * PASSES_PER_TURN);
         assertThat(stage.world().census()).isEqualTo(early);
-        assertThat(stage.rowCount()).isEqualTo(earlyRows);
+        long restarts = layout == Layout.RESTARTING ? turns - turns / 5 : 0;
+        long skips = stage.rowCount(Space.OLD_SKIPS) - earlySkips;
+        assertThat(skips).isBetween(0L, SKIP_ROWS_PER_RESTART * restarts);
+        assertThat(stage.rowCount()).isEqualTo(earlyRows + skips);
         assertThat(Heap.liveBytes() - earlyHeapBytes).isLessThan(8 << 20);
     }
 

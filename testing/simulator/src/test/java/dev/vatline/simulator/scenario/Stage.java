@@ -10,6 +10,7 @@ import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminRequest;
@@ -176,6 +177,13 @@ final class Stage {
         return world.kernelIds().stream()
                 .mapToLong(id -> world.allRows(id).size())
                 .sum();
+    }
+
+    long rowCount(Space space) {
+        return world.kernelIds().stream()
+                .flatMap(id -> world.allRows(id).stream())
+                .filter(row -> row.key()[0] == space.code())
+                .count();
     }
 
     /** Heals the world and has everyone let go. No promise may be left, and once the actors have gone, nothing at all. */
