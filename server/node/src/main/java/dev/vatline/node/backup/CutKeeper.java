@@ -134,7 +134,11 @@ public final class CutKeeper {
 
     /** Returns the cut if it was kept until now. */
     private @Nullable KeptCut hear(long id, Step step) {
-        lastEnded = step == Step.END ? id : lastEnded;
+        if (step == Step.END) {
+            lastEnded = id;
+            // A replay of the log can bring this cut back after an archiver's bare ones have ended too.
+            lastWanted = lastWanted == id ? Capture.NONE : lastWanted;
+        }
         KeptCut cut = kept;
         if (cut == null || cut.id != id || cut.isLost()) {
             return null;

@@ -8,6 +8,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTail;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminLine;
 import dev.vatline.node.admin.AdminReply;
@@ -22,6 +23,7 @@ import dev.vatline.node.backup.Restore;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedArchive;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
@@ -104,6 +106,54 @@ class ArchiverTest {
         assertThat(unpacked.kernels())
                 .isEqualTo(
                         Backups.take(world, folder.resolve("whole")).manifest().kernels());
+    }
+
+    /** The payer dies with the lost batch, so nothing runs again and writes over the void one. */
+    @Test
+    void aBatchThatRanAheadAndWasMadeVoidIsInNoCut() {
+        World spread = runningAhead().start();
+        SimulatedArchive store = new SimulatedArchive(spread);
+        Archiver follower = store.archiver(spread.operator("east"), EVERY_SECOND);
+        SimulatedClient payer = spread.clientProcess("payer", "west", options -> options.onKernel(3));
+        Client client = payer.client();
+        Account ann = client.create(
+                "ann", Account.class, Blueprint.of(Ledger.class, 900L).onKernel(3));
+        Account bob = client.create(
+                "bob", Account.class, Blueprint.of(Ledger.class, 0L).onKernel(4));
+        client.await(ann.pay(bob, 1));
+        store.follow(follower, Duration.ofSeconds(3));
+        List<Host> elsewhere = spread.hosts().stream()
+                .filter(host -> !host.region().equals("west"))
+                .toList();
+
+        var cut = spread.network().block(List.of(spread.leaderOf(3).host()), elsewhere);
+        var _ = ann.pay(bob, 1);
+        spread.run(Duration.ofMillis(100));
+        payer.crash();
+        spread.run(Duration.ofSeconds(2));
+        cut.mend();
+        store.follow(follower, Duration.ofSeconds(5));
+
+        Cut last = store.cuts().getLast();
+        assertThat(last.time()).isAfter(spread.now().minusSeconds(2));
+        assertThat(last.full()).isEqualTo(store.cuts().getFirst().full());
+        Client restored =
+                runningAhead().restoring(store.unpack(last, folder)).start().client("east");
+        assertThat(restored.await(restored.lookup("bob", Account.class).balance()))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aLeaderThatReplaysPastAnOldFullCopyRefusesNoBackup() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        SimulatedNode leader = world.leaderOf(1);
+        leader.pause();
+        world.run(SECOND);
+        leader.resume();
+        world.runUntil(() -> leader.drivers().isEmpty());
+        world.runUntil(() -> !leader.drivers().isEmpty());
+
+        assertThat(Backups.take(world, folder).manifest().kernels()).hasSize(3);
     }
 
     @Test
@@ -384,6 +434,12 @@ class ArchiverTest {
 
     private List<String> notices() {
         return new Health(reports()).notices();
+    }
+
+    private static Plan runningAhead() {
+        return World.plan()
+                .spreadReplicas()
+                .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions());
     }
 
     private static Plan plan() {
