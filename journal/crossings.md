@@ -107,7 +107,7 @@ The step waits for all of its calls, so a slow one delays the start of its neigh
 | A keyed POST | 209, 250 | 190, 214 | 167, 208 | 190, 210 | 2 or 4; 2 or 4 |
 | The same with `--keys-in` | | 184, 193 | | 98, 106 | 4; 2 |
 
-A keyed POST to a near vat gained nothing without `--keys-in`, and may have lost, since its four crossings were already the least. It now has two more turns of the key's host before its answer, and the second reads the time.
+A keyed POST to a near vat gains nothing in the median without `--keys-in`, since its four crossings were already the least. It now has two more turns of the key's host before its answer, and the second reads the time. [The simulator shows no loss](#second-reading).
 Where a name's shard is in its vat's region, a lookup has no detour. That is so for over half of the benchmark's near vats, which is why their median was already low.
 
 Each change by itself, in crossings of the simulator:
@@ -135,3 +135,36 @@ A new holder's grant could list kernels in place of shards, which would spread i
 | `KeyLifetimeTest.anUnusedTicketGoesWithTheKeys` | The shortest life of a ticket at its host is 90 s, where it was 60. It still checks both sides of the limit. |
 | `PlainCallTest` | It is now `CallAnswerTest`, after the class that has its methods. |
 | `RandomKeysTest`, and `KeyedPosts` in the random runs | They send most POSTs in the new way, and the rest as 0.5.0 does. The random runs also send batches, and half of those that start at version 6 keep their keys in one region. Their checks are unchanged. |
+
+## Second reading
+
+An independent reading, by a model, found these. Each is fixed.
+
+| Finding | Fix | Test |
+|---|---|---|
+| **One key ran twice.** A header loses the spaces and quotes around its key, and a batch kept them. So a call with the key `"pay-1 "` ran again when it was repeated alone. | A batch refuses such a key. Trimming it would join two keys that a caller tells apart. | `RequestKeysTest`, `WebPortIT` |
+| **Answers changed their order.** A Cap'n Web batch over HTTP uses the POSTs' session. Under `spread`, a value came before the reference that an earlier call on the same object returned. | No preview passes while such a batch uses the session. A second session for each token would make its first batch wait for a commit. | `AnswerOrderIT` |
+| Before the raise, a map's leader of 0.5.0 would ignore `--keys-in`, and the holder could never have it. | The command refuses it at version 5. | `TokenCommandTest` |
+| The commands of 0.5.0 could not decode a map with any form of version 6. They tried for 20 to 30 s, and said that the cluster did not answer. | A node refuses their reads of such a map, and says why. A map without those forms would have let their `backup` lose where a holder's keys are. | `EarlierCommandsTest` |
+
+**One cost is larger than it was said to be.** A POST that a stale hint has sent to a cut-off kernel waits until that kernel is back, however long that takes. Only later POSTs are free after the minute. Under `spread` the wait is an election.
+
+**A keyed POST to a near vat is no slower in the simulator**, where computing is free. These are its times in ms with syncs of 5 ms, for a key in the caller's region and in each of the others.
+
+| The name's shard | At version 5, in the old way | At version 6 |
+|---|---|---|
+| In the caller's region | 90, 180, 180 | 91, 180, 180 |
+| In the second | 175, 181, 220 | 90, 180, 181 |
+| In the third | 175, 221, 180 | 91, 181, 180 |
+
+Four crossings pay four syncs, so 167 and 190 ms fit syncs of 2 and 7 ms. That a busier disk explains the two runs above is a guess until both are timed on a quiet machine.
+
+| Check | Result |
+|---|---|
+| `sim --services` on fresh seeds: 200 with `--spread`, and 200 with `--spread --abandon` | No violation |
+| Three real nodes that 0.5.0 founded, raised, for 150 s with 13 kills, pauses and cuts, and 7 moves. Single POSTs and batches repeated 6,961 keys of two holders, one with `--keys-in`. | Each key ran once and had one outcome. |
+| Meanwhile, one name was given to 17 vats in turn, and 2,188 POSTs asked who had it. | None reached an ended vat, or missed a live one. |
+| `caller()` in 2,400 calls of batches, and a narrow token's names, methods and rate in batches and in POSTs with no key | All held. A batch that is let in runs whole, and later requests pay for it. |
+| 0.5.0's Java client, on that cluster with `caller()` and `--keys-in` in use | Lookups, calls and `once` worked. |
+
+Each changed test above is as strict as before. `RandomKeysTest` and `KeyedPosts` now send a third and a quarter of their POSTs at version 6 in the old way, with the same checks.

@@ -142,6 +142,23 @@ class LostPreviewTest {
         assertThat(site.failureOf(reader.read(shown))).isEqualTo(type).isNotEmpty();
     }
 
+    @Test
+    void aValueThatPassedItsLookupStandsThoughTheLookupBreaks() {
+        String name = site.nameInShard(7);
+        client.await(
+                client.create(name, Book.class, Blueprint.of(Site.Ledger.class).onKernel(7)));
+        client.await(client.lookup(name, Book.class).write("first"));
+        world.settle();
+        Book found = client.lookup(name, Book.class);
+        Promise<List<String>> shown = found.write("shown");
+        client.await(shown);
+        assertThat(Promise.of(found).isSettled()).isFalse();
+        loseTheLeaderAndTheSender();
+
+        assertThat(client.await(reader.read(shown))).containsExactly("first", "shown");
+        assertThat(site.failureOf(found.write("lost"))).isEqualTo("Abandoned");
+    }
+
     /** With even seeds the sender survives, and every call must run. */
     @ParameterizedTest
     @MethodSource("seeds")

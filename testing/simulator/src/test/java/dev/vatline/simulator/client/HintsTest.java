@@ -9,9 +9,12 @@ import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.Topology;
 import dev.vatline.simulator.Posts;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,6 +99,45 @@ class HintsTest {
         var _ = world.isolate("west");
 
         assertThat(post()).isEqualTo("first");
+    }
+
+    @Test
+    void noPostReachesAnEndedVatThoughItsShardWasCutOffFromIt() {
+        var cut = world.network().partition(hostsIn("west"), hostsIn("south"));
+        Promise<Void> ended = client.end(name);
+        Promise<Tenant> next = Promise.of(client.create(
+                name, Tenant.class, Blueprint.of(Labelled.class, "second").onKernel(1)));
+        for (int round = 0; round < 100; round++) {
+            boolean hasEnded = ended.isSettled();
+            boolean hasNext = next.isSettled();
+            Object answer = post();
+            assertThat(hasEnded && answer.equals("first")).isFalse();
+            assertThat(!hasNext || answer.equals("second")).isTrue();
+            if (round == 50) {
+                cut.mend();
+            }
+        }
+        client.await(next);
+
+        assertThat(post()).isEqualTo("second");
+    }
+
+    @Test
+    void aPostThatWentToTheOldKernelWaitsUntilThatIsBack() {
+        move(1);
+        world.run(Duration.ofSeconds(10));
+        var cut = world.isolate("west");
+        var answer = new Posts(client, 0).sendWithoutKey(name, "label");
+        world.run(Duration.ofMinutes(2));
+        assertThat(answer).isNotDone();
+        assertThat(post()).isEqualTo("first");
+        cut.mend();
+
+        assertThat(world.await(answer)).isEqualTo("first");
+    }
+
+    private List<Host> hostsIn(String region) {
+        return world.nodesIn(region).stream().map(SimulatedNode::host).toList();
     }
 
     private void move(int kernel) {
