@@ -21,6 +21,13 @@ public record TopicEntry(
     /** The most that an item may have. */
     public static final int ITEM_BYTES = 256 << 10;
 
+    private static final int FIXED_BYTES = 32;
+
+    /** About how much room it takes. */
+    public int length() {
+        return FIXED_BYTES + item.length + vat.length() + (requester == null ? 0 : requester.length());
+    }
+
     public void write(Encoder out) {
         writeUnplaced(out.text(vat).number(number));
     }

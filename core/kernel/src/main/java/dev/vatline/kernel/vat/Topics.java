@@ -179,9 +179,7 @@ public final class Topics implements TopicReader {
                 }
                 TopicEntry entry = rows.entry(pointer.vat(), vats.nameOf(pointer.vat()), topic, pointer.numberAt(next));
                 entries.add(entry);
-                bytes += entry.item().length
-                        + entry.vat().length()
-                        + (entry.requester() == null ? 0 : entry.requester().length());
+                bytes += entry.length();
             }
         }
         return new Page(entries, next);

@@ -12,6 +12,7 @@ import dev.vatline.wire.Requester;
 import dev.vatline.wire.TopicEntry;
 import dev.vatline.wire.TurnNote;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,6 +38,11 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
     private static final Duration SWEEP_EVERY = Duration.ofHours(1);
     private static final int SWEPT_TURNS = 500;
     private static final int PAGE_TURNS = 200;
+
+    /** With {@link #TURNS_AT_ONCE} of the largest turns more, a page is still a value that the smallest heap allows. */
+    private static final int PAGE_BYTES = 512 << 10;
+
+    private static final int TURNS_AT_ONCE = 10;
 
     /** Sends each entry to its key's shard. */
     static Promise<Void> file(List<TopicEntry> entries, Hosts hosts) {
@@ -70,12 +76,18 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
 
     @Override
     public Promise<Story> readStory(String key, Optional<Cursor> rest) {
-        Table.Page<Place, byte[]> page = stories.read(rest.orElseGet(() -> stories.startingWith(key)), PAGE_TURNS);
-        List<TopicEntry> entries = page.rows().stream()
-                .map(row -> Decoder.whole(row.value(), TopicEntry::read))
-                .toList();
-        return Promise.of(new Story(
-                Batch.of(TurnNote.TOPIC, entries), Optional.of(page.rest()).filter(_ -> page.hasMore())));
+        List<TopicEntry> entries = new ArrayList<>();
+        long bytes = 0;
+        Optional<Cursor> next = rest.or(() -> Optional.of(stories.startingWith(key)));
+        while (next.isPresent() && entries.size() < PAGE_TURNS && bytes < PAGE_BYTES) {
+            Table.Page<Place, byte[]> page = stories.read(next.get(), TURNS_AT_ONCE);
+            for (Table.Row<Place, byte[]> row : page.rows()) {
+                entries.add(Decoder.whole(row.value(), TopicEntry::read));
+                bytes += row.value().length;
+            }
+            next = page.hasMore() ? Optional.of(page.rest()) : Optional.empty();
+        }
+        return Promise.of(new Story(Batch.of(TurnNote.TOPIC, entries), next));
     }
 
     /** It also waits for the retention to have really passed, so a clock that leaps deletes nothing. */

@@ -17,7 +17,7 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
     /** Who reads a topic, and the kernels that have a copy of that list. */
     record Listing(Set<String> subscribers, Set<Integer> kernels) {}
 
-    /** One turn may read a batch for each. */
+    /** Each has a position in one row of every kernel, which every batch rewrites. */
     private static final int MOST_SUBSCRIBERS = 32;
 
     private static final int MOST_LISTED = 10_000;

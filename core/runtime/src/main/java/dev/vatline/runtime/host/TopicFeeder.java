@@ -36,6 +36,9 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     private static final int TROUBLE_CHARS = 200;
     private static final int MOST_TOPICS = 10_000;
 
+    /** A turn begins no batch past this, so that it stays within the limit of the smallest heap. */
+    private static final int TURN_BYTES = 1 << 20;
+
     @Override
     public void offerEntries(String topic) {
         Readers readers = topics.get(topic);
@@ -100,18 +103,30 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     private void offer(String topic, Readers readers, Map<String, ReadPosition> moved) {
         TopicLog log = kernel().log(topic);
         Map<String, ReadPosition> positions = new TreeMap<>();
-        readers.batches.replaceAll((subscriber, batch) -> {
-            ReadPosition position = moved.getOrDefault(subscriber, log.positionOf(subscriber));
-            positions.put(subscriber, position);
-            return batch == IDLE && position.next() < log.end() ? send(topic, subscriber, position.next()) : batch;
-        });
+        long sentBytes = 0;
+        boolean isAnyLeft = false;
+        for (Map.Entry<String, Long> batch : readers.batches.entrySet()) {
+            ReadPosition position = moved.getOrDefault(batch.getKey(), log.positionOf(batch.getKey()));
+            positions.put(batch.getKey(), position);
+            boolean isDue = batch.getValue() == IDLE && position.next() < log.end();
+            if (isDue && sentBytes < TURN_BYTES) {
+                TopicReader.Page page = kernel().read(topic, position.next());
+                sentBytes +=
+                        page.entries().stream().mapToLong(TopicEntry::length).sum();
+                batch.setValue(send(topic, batch.getKey(), page));
+            } else if (isDue) {
+                isAnyLeft = true;
+            }
+        }
+        if (isAnyLeft) {
+            hosts.at(hosts.ownKernel()).offerEntries(topic);
+        }
         topics.put(topic, readers);
         hosts.scope().add(new Act.PassEntries(topic, positions, readers.batches.containsValue(IDLE)), 0);
     }
 
     /** Returns the batch's id. */
-    private long send(String topic, String subscriber, long from) {
-        TopicReader.Page page = kernel().read(topic, from);
+    private long send(String topic, String subscriber, TopicReader.Page page) {
         Promise<?> answer = page.entries().isEmpty() || subscriber.equals(Subscriber.DISCARD)
                 ? Promise.done()
                 : deliver(topic, subscriber, page.entries());
