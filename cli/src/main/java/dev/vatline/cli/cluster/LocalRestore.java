@@ -54,10 +54,11 @@ public final class LocalRestore {
         List<String> all = Stream.concat(map.regions().stream(), sizes.keySet().stream())
                 .distinct()
                 .toList();
-        boolean isSpread = metadata.layout().placement() != Placement.REGION && all.size() >= replicas;
+        int spreadRegions = Math.min(replicas, Placement.SPREAD_REGIONS);
+        boolean isSpread = metadata.layout().placement() != Placement.REGION && all.size() >= spreadRegions;
         List<String> regions =
-                isSpread ? all.subList(0, Math.max(replicas, map.regions().size())) : map.regions();
-        long size = Math.max(Collections.max(sizes.values()), isSpread ? 1 : replicas);
+                isSpread ? all.subList(0, Math.max(spreadRegions, map.regions().size())) : map.regions();
+        long size = Math.max(Collections.max(sizes.values()), isSpread ? Placement.shareOfRegion(replicas) : replicas);
         long zones = map.members().stream()
                 .map(ClusterMap.Member::zone)
                 .filter(zone -> !zone.isEmpty())

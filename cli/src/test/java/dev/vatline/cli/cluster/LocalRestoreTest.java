@@ -35,6 +35,21 @@ class LocalRestoreTest {
     }
 
     @Test
+    void sixReplicasStayInThreeRegions() {
+        ClusterMetadata six = new ClusterMetadata(
+                metadata.fingerprint(),
+                metadata.layout().withReplicas(6),
+                metadata.map(),
+                metadata.keepers(),
+                metadata.firstMembers(),
+                metadata.tokens(),
+                metadata.restoredKernels());
+
+        assertThat(LocalRestore.planOf(six).describe())
+                .isEqualTo("6 nodes in eu, us, asia, with 6 replicas across regions and 1 kernel a node");
+    }
+
+    @Test
     void withoutThatRegionTheOthersGrowToHoldTheirReplicas() {
         ClusterMap map = metadata.map();
         List<Member> nodes = new ArrayList<>(map.nodes());
