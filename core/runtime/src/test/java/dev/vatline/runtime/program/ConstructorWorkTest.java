@@ -308,6 +308,44 @@ class ConstructorWorkTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/*class*/ long fee; long charge(long cents) { return cents + fee; }",
+                "/*class*/ record Note(String text) { public String toString() { return text; } } Table<Long, Note> notes = table();",
+                "/*class*/ enum Colour { RED } static final class Late extends RuntimeException {}",
+                "/*class*/ static class Audit extends Durable<S> implements S { public void net() {} }",
+                "/*terms*/ boolean isFree() { return limit.signum() == 0; }",
+                "/*terms*/ static Terms usual() { return new Terms(BigDecimal.TEN, Kind.CARD, List.of()); }",
+                "/*kind*/ ; boolean isCard() { return this == CARD; }",
+                "/*member*/ Math.abs(1);"
+            })
+    void anOrdinaryChangeBesideAnOrdinaryConstructorNeedsNoVouch(String change) {
+        String before = source("", """
+                enum Kind { CARD, WIRE /*kind*/ }
+                record Terms(BigDecimal limit, Kind kind, List<String> currencies) { /*terms*/ }
+                interface Bank extends Remote { void join(I hub, Terms terms); }
+                static class Member extends Durable<S> implements Bank, S {
+                  public void join(I hub, Terms terms) { /*member*/ }
+                  public void net() {}
+                }
+                Table<String, Bank> banks = table();
+                Terms terms;
+                A(Map<String, Bank> all, Terms terms, Optional<I> parent) {
+                  this.terms = Objects.requireNonNull(terms);
+                  if (terms.limit().signum() < 0) throw new IllegalArgumentException("a negative limit in " + terms);
+                  all.forEach((name, bank) -> { banks.put(name, bank); bank.join(this, terms); });
+                  parent.ifPresent(it -> it.run("joined"));
+                  if (terms.kind() == Kind.WIRE) net();
+                }
+                /*class*/""".replace("BigDecimal", "java.math.BigDecimal"));
+        String place = change.substring(0, change.indexOf(' '));
+
+        assertThat(new Versions(before)
+                        .upgrade(before.replace(place, change.replace("BigDecimal", "java.math.BigDecimal"))))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             org.apache.commons.lang3.reflect.MethodUtils.invokeMethod(k, "isDue").equals(true) | 1
             org.apache.commons.lang3.StringUtils.isBlank(k.name())                             | 0
