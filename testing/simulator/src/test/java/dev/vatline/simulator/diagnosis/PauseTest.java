@@ -1,6 +1,7 @@
 package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
@@ -8,6 +9,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.vat.Turns;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -15,6 +17,7 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.oracle.Ablation;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -159,7 +163,35 @@ class PauseTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void noTurnRunsAmongFaultsAndMovesUntilTheResume(long seed) {
-        World stormy = World.plan().seed(seed).regions("east").start();
+        storm(seed);
+    }
+
+    @Test
+    void theStormFailsIfTheSchedulerIgnoresPauses() throws ReflectiveOperationException {
+        LongFunction<Long> without = new Ablation(
+                        Turns.class.getName(),
+                        "isPaused",
+                        code -> code.iconst_0().ireturn())
+                .copyOf(Storm.class);
+
+        assertThatThrownBy(() -> without.apply(1)).hasMessageContaining("calls to the paused vat");
+    }
+
+    /** Runs a seed inside a copy of the project. */
+    public static final class Storm implements LongFunction<Long> {
+        @Override
+        public Long apply(long seed) {
+            storm(seed);
+            return seed;
+        }
+    }
+
+    private static void storm(long seed) {
+        World stormy = World.plan()
+                .seed(seed)
+                .regions("east")
+                .programs(Till.class.getClassLoader())
+                .start();
         Client caller = stormy.client("east");
         Till till = till(caller, "acct/1", 1);
         pause(stormy, "acct/*", true);
@@ -173,7 +205,7 @@ class PauseTest {
         stormy.heal();
         stormy.run(Duration.ofSeconds(10));
 
-        assertThat(calls).noneMatch(CompletableFuture::isDone);
+        assertThat(calls).as("calls to the paused vat").noneMatch(CompletableFuture::isDone);
         pause(stormy, "acct/*", false);
         assertInOrder(stormy, calls);
     }
