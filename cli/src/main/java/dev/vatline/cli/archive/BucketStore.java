@@ -92,6 +92,19 @@ final class BucketStore implements ArchiveStore {
     }
 
     @Override
+    public boolean has(String name) {
+        return call("read", name, () -> {
+            try {
+                var _ = client.headObject(
+                        request -> request.bucket(place.bucket()).key(place.prefix() + name));
+                return true;
+            } catch (NoSuchKeyException _) {
+                return false;
+            }
+        });
+    }
+
+    @Override
     public List<String> list(String folder) {
         return call(
                 "list",

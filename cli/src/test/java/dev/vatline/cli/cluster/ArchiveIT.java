@@ -65,8 +65,10 @@ class ArchiveIT {
 
             ArchiveStore store = Stores.open(folder.resolve("bucket.toml"));
             String cut = store.list("cuts").getFirst();
+            assertThat(store.has(cut)).isTrue();
             store.delete(cut);
             store.delete(cut);
+            assertThat(store.has(cut)).isFalse();
             assertThat(store.get(cut)).isEmpty();
             assertThat(store.list("cuts")).isNotEmpty().doesNotContain(cut);
 

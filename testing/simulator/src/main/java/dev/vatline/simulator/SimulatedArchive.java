@@ -111,6 +111,11 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     }
 
     @Override
+    public boolean has(String name) {
+        return get(name).isPresent();
+    }
+
+    @Override
     public List<String> list(String folder) {
         mayFail();
         return objects.keySet().stream()

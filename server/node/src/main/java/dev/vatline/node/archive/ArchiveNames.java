@@ -1,11 +1,14 @@
 package dev.vatline.node.archive;
 
+import dev.vatline.node.metadata.ClusterMetadata;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -51,7 +54,16 @@ public final class ArchiveNames {
 
     /** Whether an archiver has written to it. */
     public static boolean isArchive(ArchiveStore store) {
-        return store.get(CLUSTER).isPresent();
+        return store.has(CLUSTER);
+    }
+
+    /** The cluster that has claimed it. */
+    static Optional<String> ownerOf(ArchiveStore store) {
+        return store.get(CLUSTER).map(bytes -> new String(bytes, StandardCharsets.UTF_8).strip());
+    }
+
+    static String ownerFor(ClusterMetadata metadata) {
+        return "%s %016x".formatted(metadata.map().cluster(), metadata.fingerprint());
     }
 
     static List<Segment> segmentsIn(ArchiveStore store, String folder) {

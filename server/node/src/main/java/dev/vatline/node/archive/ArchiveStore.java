@@ -10,6 +10,9 @@ public interface ArchiveStore {
 
     Optional<byte[]> get(String name);
 
+    /** It reads no contents. */
+    boolean has(String name);
+
     /** The whole names of all the objects under a name such as {@code cuts}, at any depth and in any order. */
     List<String> list(String folder);
 

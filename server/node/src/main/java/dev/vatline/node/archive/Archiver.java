@@ -182,10 +182,20 @@ public final class Archiver implements AutoCloseable {
         copy.follow(metadata.map());
         copy.readThrough(id);
         byte[] object = new CutObject(manifest, base.cut, base.end, copy.chain.storeAll()).encode();
+        requireStored(copy, ArchiveNames.segment(ArchiveNames.FULL, base.chain, 1));
+        requireStored(copy, ArchiveNames.segment(ArchiveNames.LOG, copy.chain.name, base.firstSegment));
         target.store.put(name.name(), Encryption.seal(target.sealer, name.name(), object));
         lastCutMillis = started.toEpochMilli();
         announce(metadata.map());
         listener.cut(name);
+    }
+
+    /** A chain loses its oldest segment first, when another archiver prunes it or the store is emptied, unmounted or expired. */
+    private void requireStored(LogCopy copy, String segment) {
+        if (!target.store.has(segment)) {
+            copy.giveUp();
+            throw new BackupException(segment + " is no longer in the archive");
+        }
     }
 
     private void copyInFull() {
@@ -231,9 +241,8 @@ public final class Archiver implements AutoCloseable {
 
     /** Two clusters in one archive would prune each other's cuts, and a restore could take either's. */
     private void claim(ClusterMetadata metadata) {
-        String own = "%s %016x".formatted(metadata.map().cluster(), metadata.fingerprint());
-        Optional<String> found =
-                target.store.get(ArchiveNames.CLUSTER).map(bytes -> new String(bytes, StandardCharsets.UTF_8).strip());
+        String own = ArchiveNames.ownerFor(metadata);
+        Optional<String> found = ArchiveNames.ownerOf(target.store);
         if (found.isEmpty()) {
             target.store.put(ArchiveNames.CLUSTER, (own + "\n").getBytes(StandardCharsets.UTF_8));
         } else if (!found.get().equals(own)) {

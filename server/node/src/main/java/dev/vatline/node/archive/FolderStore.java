@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,18 @@ public record FolderStore(Path root) implements ArchiveStore {
             return Optional.of(Files.readAllBytes(root.resolve(name)));
         } catch (NoSuchFileException _) {
             return Optional.empty();
+        } catch (IOException e) {
+            throw new BackupException("cannot read " + root.resolve(name), e);
+        }
+    }
+
+    @Override
+    public boolean has(String name) {
+        try {
+            return Files.readAttributes(root.resolve(name), BasicFileAttributes.class)
+                    .isRegularFile();
+        } catch (NoSuchFileException _) {
+            return false;
         } catch (IOException e) {
             throw new BackupException("cannot read " + root.resolve(name), e);
         }

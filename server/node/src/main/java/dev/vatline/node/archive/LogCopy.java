@@ -46,9 +46,13 @@ final class LogCopy {
         this.chain = chain;
     }
 
-    /** Whether it has failed for good, since no replica of some kernel has what comes next. */
+    /** Whether it has failed for good, since no replica of some kernel has what comes next, or the store has lost what came before. */
     boolean hasGap() {
         return hasGap;
+    }
+
+    void giveUp() {
+        hasGap = true;
     }
 
     /** Has the replicas keep their logs, before a first cut is made. Each kernel is then read where it answered soonest. */

@@ -15,6 +15,7 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.Snapshot;
+import dev.vatline.node.metadata.Labels;
 import dev.vatline.platform.Io;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.disk.RealDisk;
@@ -58,6 +59,12 @@ public final class Unpacking {
         this.cut = cut;
         this.scratch = scratch;
         object = CutObject.read(cut.name(), Encryption.open(opener, cut.name(), Encryption.fetch(store, cut.name())));
+        String own = ArchiveNames.ownerFor(object.manifest().metadata());
+        String owner = ArchiveNames.ownerOf(store).orElse(own);
+        if (!owner.equals(own)) {
+            throw new BackupException("%s is of another cluster, %s. The object `%s` says that this archive is of %s"
+                    .formatted(cut.name(), Labels.printable(own), ArchiveNames.CLUSTER, Labels.printable(owner)));
+        }
     }
 
     /** The last cut that has nothing from after a time. */

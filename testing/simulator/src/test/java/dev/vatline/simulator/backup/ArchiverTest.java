@@ -238,6 +238,48 @@ class ArchiverTest {
     }
 
     @Test
+    void anArchiverWhoseCopyAnotherHasPrunedMakesANewOne() {
+        archive.follow(archiver, SECOND);
+        try (Archiver other = archive.archiver(operator, new Archiver.Schedule(SECOND, SECOND, SECOND, 16 << 10))) {
+            archive.follow(other, Duration.ofSeconds(5));
+        }
+        Instant returned = world.now();
+
+        archive.follow(archiver, Duration.ofSeconds(3));
+
+        assertThat(archive.cuts().getLast().time()).isAfter(returned);
+        archive.cuts().forEach(this::restore);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "full/", "log/"})
+    void aStoreThatHasBeenEmptiedGetsANewFullCopyAndNoUselessCut(String lost) {
+        new Market(world);
+        archive.follow(archiver, Duration.ofSeconds(2));
+        archive.objects.keySet().removeIf(name -> name.startsWith(lost) || name.startsWith("cuts/"));
+
+        archive.follow(archiver, Duration.ofSeconds(3));
+
+        assertThat(archive.failures).anyMatch(failure -> failure.contains("is no longer in the archive"));
+        assertThat(archive.cuts()).isNotEmpty().allSatisfy(cut -> Market.audit(restore(cut)));
+    }
+
+    @Test
+    void anotherClustersCutIsRefusedThoughAllThatItNeedsWasCopiedIn() {
+        archive.follow(archiver, SECOND);
+        World restored = restore(archive.cuts().getLast());
+        SimulatedArchive foreign = new SimulatedArchive(restored);
+        try (Archiver second = foreign.archiver(restored.operator("east"), EVERY_SECOND)) {
+            foreign.follow(second, SECOND);
+        }
+        foreign.objects.forEach(archive.objects::putIfAbsent);
+
+        assertThatThrownBy(() -> archive.unpack(foreign.cuts().getLast(), folder.resolve("foreign")))
+                .isInstanceOf(BackupException.class)
+                .hasMessageContainingAll("cuts/", "is of another cluster");
+    }
+
+    @Test
     void aDiskThatIsNearlyFullKeepsNoLogForTheArchiver() {
         world.nodes().forEach(node -> node.disk().shareVolume(100L << 30, 95L << 30));
         new Market(world);
