@@ -22,12 +22,15 @@ final class Market {
     private final Client client;
 
     Market(World world) {
+        this(world, world.kernelIds());
+    }
+
+    Market(World world, List<Integer> kernels) {
         this.world = world;
         random = world.random();
         client = world.client("east");
         for (int i = 0; i < ACCOUNTS; i++) {
-            Blueprint ledger = Blueprint.of(Ledger.class, OPENING_CENTS)
-                    .onKernel(i % world.kernelIds().size());
+            Blueprint ledger = Blueprint.of(Ledger.class, OPENING_CENTS).onKernel(kernels.get(i % kernels.size()));
             accounts.add(client.create("account " + i, Account.class, ledger));
         }
         accounts.replaceAll(client::await);
