@@ -55,3 +55,22 @@ Not tried: AWS itself.
 ## Changed tests
 
 `BackupIT`'s payments moved into a method that `ArchiveIT` shares. It asserts what it did.
+
+## Second reading
+
+An independent reading, by a model, found no way to restore a state that the cluster did not have. It found three other faults.
+
+| Fault | Fix |
+|---|---|
+| The archiver never looked whether its full copy was still there. After a second archiver had pruned it, or a folder was emptied or unmounted, it stored cuts that could not be restored for up to a day, and `status` showed no gap. | Before each cut it asks for the first segment of both chains, which is the one that pruning deletes first. If one is gone, it makes a full copy. |
+| Another cluster's cut was restored, if its whole archive had been copied in and had the same key. | The cut must be of the cluster that has claimed the archive. |
+| A local restore of six spread replicas wanted six regions. So six nodes became 18, with `region` placement. | It wants three regions. |
+
+A segment that is lost from the middle of a chain is still found only by a restore or its `--check`. Listing both chains at each cut would find it, at one request for each thousand segments.
+
+Nothing had tested that void batches stay out. `ArchiveVoidsTest` cuts a leader off from its followers while a neighbour runs ahead of it, with three replicas and with six. An archiver that takes every batch for final gave a wrong restore in 6 of 8 seeds.
+With only two nodes a region it did in 2 of 7, and never with six replicas, where the neighbour has a copy of the lost batch. The test also fails without stamps. The random runs still show neither.
+
+With the rules in place, 40 seeds of that test passed, and 30 of `ArchiveStormTest`. Six real nodes with six replicas, running ahead, were archived across a crash, and restored.
+
+`BackupIT` asserts all that it did, and `ConstructorWorkTest` only lost two expected failures. Of nine ordinary changes beside a constructor that starts work in a loop, one needs a vouch: a new constant of an enum whose constants it names.

@@ -14,4 +14,4 @@ So a pause adds no state to a kernel, and no rule to ordering, flow control or m
 
 A node that has not heard of a pause does not follow it. A lease would end that, but would stop every vat whenever the map is down. So the command waits for the nodes, and fails if one is silent.
 
-`PauseTest` checks that no turn runs, among faults and moves. One random run in eight pauses some of its vats, and the oracle judges order and delivery.
+`PauseTest` checks that no turn runs, among faults and moves, and that this check fails without the scheduler's rule. One random run in eight pauses some of its vats, and the oracle judges order and delivery.
