@@ -22,7 +22,7 @@ So branches were laid out, and calls inlined, for a load that no busy node has. 
 | The same | 30 | 71.9 | 68.3 | 98.6 | 92.2 |
 
 With both, three nodes at the light load took 0.350 cores each against 0.373. A start took 4.7 to 5.7 s of a node's processor time against 6.2 to 7.0, and idle nodes had 147 to 161 MiB against 148 to 158. Those are single pairs too.
-A node's return under load, and a takeover by a cold node, were not timed.
+One `bench fault restart-all` gave only right answers, on too busy a machine for its times to count. So a node's return under load, and a takeover by a cold node, have no figure.
 
 ## The cuts
 
