@@ -144,6 +144,7 @@ An independent reading, by a model, found these. Each is fixed.
 |---|---|---|
 | **One key ran twice.** A header loses the spaces and quotes around its key, and a batch kept them. So a call with the key `"pay-1 "` ran again when it was repeated alone. | A batch refuses such a key. Trimming it would join two keys that a caller tells apart. | `RequestKeysTest`, `WebPortIT` |
 | **Answers changed their order.** A Cap'n Web batch over HTTP uses the POSTs' session. Under `spread`, a value came before the reference that an earlier call on the same object returned. | No preview passes while such a batch uses the session. A second session for each token would make its first batch wait for a commit. | `AnswerOrderIT` |
+| **Batches could fill a node's heap.** The outcomes that waited for a batch's slow call were not counted. 170 batches with 3.6 MB of results each ended a node with 512 MiB. | They have a share of the heap, past which a batch is refused. Counted as unread answers, they would hold back the session that must hear of the slow call. | `UnsentAnswersTest.batchesThatWait*` |
 | Before the raise, a map's leader of 0.5.0 would ignore `--keys-in`, and the holder could never have it. | The command refuses it at version 5. | `TokenCommandTest` |
 | The commands of 0.5.0 could not decode a map with any form of version 6. They tried for 20 to 30 s, and said that the cluster did not answer. | A node refuses their reads of such a map, and says why. A map without those forms would have let their `backup` lose where a holder's keys are. | `EarlierCommandsTest` |
 

@@ -54,19 +54,40 @@ public final class SharedCall {
         this.room = room;
     }
 
-    /** Parts that each have a reply of their own, and end with this. Their results share {@code mostBytes}. */
+    /**
+     * Parts that each have a reply of their own, and end with this. Their results share {@code mostBytes}. If the node has no
+     * room for their replies, this is refused as a request that may have run.
+     */
     public List<SharedCall> split(int count, int mostBytes) {
+        UnsentAnswers.Gathered gathered = session.gather();
         long[] takenBytes = {0};
         IntPredicate shared = bytes -> {
             long total = takenBytes[0] + bytes;
-            boolean fits = total <= mostBytes && room.test((int) total);
-            takenBytes[0] += fits ? bytes : 0;
-            return fits;
+            if (total <= mostBytes && room.test((int) total)) {
+                takenBytes[0] = total;
+                return true;
+            }
+            // The session holds a result that is not shown, too.
+            count(gathered, bytes);
+            return false;
         };
         List<SharedCall> parts =
                 Stream.generate(() -> new SharedCall(this, shared)).limit(count).toList();
-        var _ = reply.whenComplete((_, _) -> parts.forEach(part -> part.reply.complete(GONE)));
+        for (SharedCall part : parts) {
+            var _ = part.reply.thenAccept(answer ->
+                    count(gathered, answer instanceof HttpReply.Content content ? content.body().length : 0));
+        }
+        var _ = reply.whenComplete((_, _) -> {
+            gathered.release();
+            parts.forEach(part -> part.reply.complete(GONE));
+        });
         return parts;
+    }
+
+    private void count(UnsentAnswers.Gathered gathered, int bytes) {
+        if (!reply.isDone() && !gathered.add(bytes)) {
+            reply.completeExceptionally(Rejection.overloaded().ofPossibleCopy());
+        }
     }
 
     public Relay relay() {

@@ -44,10 +44,30 @@ public final class UnsentAnswers {
         }
     }
 
+    /**
+     * The outcomes that one batch has while its other calls go on. They have a share of their own, since a session that was
+     * held back for them would never hear of those calls. Its loop owns it.
+     */
+    final class Gathered {
+        private long heldBytes;
+
+        /** Whether the batch may go on waiting. */
+        boolean add(long bytes) {
+            heldBytes += bytes;
+            return gatheredBytes.addAndGet(bytes) <= limitBytes / 4 || heldBytes <= SMALL_BYTES;
+        }
+
+        void release() {
+            gatheredBytes.addAndGet(-heldBytes);
+            heldBytes = 0;
+        }
+    }
+
     private record Unread(long number, long bytes, long sinceNanos, Runnable close) {}
 
     private final long limitBytes;
     private final AtomicLong totalBytes = new AtomicLong();
+    private final AtomicLong gatheredBytes = new AtomicLong();
     private final LongSupplier clock;
 
     /** The large answers, oldest first. This object's lock guards these three. */

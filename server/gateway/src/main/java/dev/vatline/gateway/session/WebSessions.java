@@ -86,6 +86,10 @@ public final class WebSessions {
                             relay, tickets -> relay.frontDesk().useTickets(known, tickets)));
         }
 
+        UnsentAnswers.Gathered gather() {
+            return answers.new Gathered();
+        }
+
         public boolean hasRoomForAnswer(int bytes) {
             return unsent.hasRoomFor(bytes);
         }

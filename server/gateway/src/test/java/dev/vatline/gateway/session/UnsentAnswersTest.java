@@ -19,6 +19,22 @@ class UnsentAnswersTest {
     private final List<Runnable> endings = new ArrayList<>();
 
     @Test
+    void batchesThatWaitAreRefusedPastTheirShareAndHoldNoSessionBack() {
+        UnsentAnswers.Gathered first = answers.new Gathered();
+        UnsentAnswers.Gathered second = answers.new Gathered();
+        UnsentAnswers.Account session = answers.new Account();
+        session.add(ANSWER_BYTES);
+
+        assertThat(first.add(2 * ANSWER_BYTES)).isTrue();
+        assertThat(second.add(100)).isTrue();
+        assertThat(second.add(ANSWER_BYTES)).isFalse();
+        assertThat(session.shouldHoldBack()).isFalse();
+
+        first.release();
+        assertThat(second.add(100)).isTrue();
+    }
+
+    @Test
     void sessionsThatAreEachSmallAreHeldBackAndThenRefusedTogether() {
         List<UnsentAnswers.Account> sessions =
                 Stream.generate(() -> answers.new Account()).limit(4).toList();
