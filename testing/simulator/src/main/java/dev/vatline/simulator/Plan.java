@@ -34,7 +34,7 @@ public final class Plan {
     int zones;
     int replicas = 3;
     boolean isDevelopment;
-    boolean widensMap;
+    boolean widensMap = true;
     int kernelsPerNode = 1;
     private boolean isFoundedByInit;
     int clusterVersion = Versions.OF_RELEASE.newest();
@@ -95,11 +95,11 @@ public final class Plan {
     }
 
     /**
-     * Lets the map grow to six replicas where the nodes allow that, as it does in a real cluster. Otherwise it has as many as a kernel,
-     * so that a test knows which nodes hold it.
+     * Keeps the map on the three nodes that founded it, as in a cluster that has no places for six or is not yet at version 6.
+     * Otherwise it grows to six replicas where the nodes allow, as a real cluster's does.
      */
-    public Plan wideningMap() {
-        widensMap = true;
+    public Plan mapOfThree() {
+        widensMap = false;
         return this;
     }
 

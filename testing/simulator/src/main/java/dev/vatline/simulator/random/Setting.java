@@ -398,8 +398,8 @@ public record Setting(
                 && (nodesPerRegion < finalReplicas() || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
-        if (chores.contains(Chore.WIDEN_MAP)) {
-            plan.wideningMap();
+        if (!chores.contains(Chore.WIDEN_MAP)) {
+            plan.mapOfThree();
         }
         if (hasUnmountedStart()) {
             plan.foundedByInit();

@@ -41,7 +41,7 @@ class LostPreviewTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().start();
+    private final World world = World.plan().spreadReplicas().mapOfThree().start();
     private final Site site = new Site(world);
     private final Client client = site.clientOn(2);
     private final Book lost = client.await(

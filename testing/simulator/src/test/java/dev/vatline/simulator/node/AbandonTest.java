@@ -502,7 +502,7 @@ class AbandonTest {
 
         assertThat(operator.status().keepers().replicas().stream()
                         .map(node -> map.node(node).region()))
-                .containsExactlyInAnyOrder("east", "west", "south");
+                .containsExactlyInAnyOrder("east", "east", "west", "west", "south", "south");
         Tally fresh = client.create(
                 "fresh", Tally.class, Blueprint.of(Traffic.Counter.class).inRegion("south"));
         assertThat(client.await(fresh.count(1))).isEqualTo(1);

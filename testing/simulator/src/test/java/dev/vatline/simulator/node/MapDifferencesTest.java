@@ -25,6 +25,7 @@ class MapDifferencesTest {
 
     @BeforeEach
     void listen() {
+        new Operator(world, "east").awaitSixKeepers();
         List<Host> nodes = world.nodes().stream().map(SimulatedNode::host).toList();
         world.network().tap((from, to, packet) -> {
             if (nodes.contains(from) && nodes.contains(to)) {

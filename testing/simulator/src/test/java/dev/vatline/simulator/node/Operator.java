@@ -49,6 +49,13 @@ public final class Operator {
                 .map();
     }
 
+    /** Waits until the map has grown to six replicas, as it does soon after the founding where the nodes allow. */
+    public ClusterMap awaitSixKeepers() {
+        return await(reports -> reports.keepers().replicas().size() == 6
+                        && new Health(reports).problems().isEmpty())
+                .map();
+    }
+
     public AdminReply.Reports await(Predicate<AdminReply.Reports> test) {
         for (int second = 0; second < PATIENCE_SECONDS; second++) {
             AdminReply.Reports reports = status();

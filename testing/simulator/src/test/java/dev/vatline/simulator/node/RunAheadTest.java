@@ -106,11 +106,14 @@ class RunAheadTest {
         }
     }
 
+    /** A map of six would stop with the nodes of kernel 4, which some tests destroy. */
     private final World world = World.plan()
+            .mapOfThree()
             .spreadReplicas()
             .clusterVersion(clusterVersion())
             .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions())
             .start();
+
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final List<Station> west =

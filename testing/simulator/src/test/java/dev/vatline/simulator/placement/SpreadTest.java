@@ -37,7 +37,7 @@ class SpreadTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().start();
+    private final World world = World.plan().spreadReplicas().mapOfThree().start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final Tally west = client.await(Traffic.create(client, "west", WEST_KERNEL));

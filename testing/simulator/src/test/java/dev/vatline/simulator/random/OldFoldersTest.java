@@ -14,7 +14,8 @@ class OldFoldersTest {
 
     @Test
     void anElectionOnOldFoldersThatServesNothingIsNoLostCommit() {
-        World world = World.plan().nodesPerRegion(2).spreadReplicas().start();
+        World world =
+                World.plan().nodesPerRegion(2).spreadReplicas().mapOfThree().start();
         assertThat(world.map().kernel(KERNEL).replicas())
                 .doesNotContainAnyElementsOf(
                         world.node("east-0").metadata().keepers().replicas());

@@ -113,6 +113,7 @@ class FailoverTest {
         Traffic traffic = new Traffic(world);
         Client client = world.client("west");
         Traffic.Tally tally = client.await(Traffic.create(client, "bystander", 8));
+        long version = new Operator(world, "east").awaitSixKeepers().version();
         var cut = world.isolate("east");
         for (long number = 1; number <= 20; number++) {
             world.run(Duration.ofSeconds(1));
@@ -125,7 +126,7 @@ class FailoverTest {
         traffic.finish();
 
         assertThat(Duration.ofNanos(world.nowNanos() - mendedNanos)).isLessThan(Duration.ofSeconds(3));
-        assertThat(new Operator(world, "east").awaitHealthy().version()).isEqualTo(1);
+        assertThat(new Operator(world, "east").awaitHealthy().version()).isEqualTo(version);
     }
 
     @Test

@@ -41,12 +41,17 @@ class LostMapVersionsTest {
         ALL_EMPTY(3),
         ALL_OLD(3),
         THE_ONLY_ONE_EMPTY(1),
-        THE_ONLY_ONE_OLD(1);
+        THE_ONLY_ONE_OLD(1),
+        FIVE_OLD_ONE_AWAY(6),
+        FOUR_OLD_ONE_EMPTY_ONE_AWAY(6),
+        ONE_OLD_FOUR_EMPTY_ONE_AWAY(6),
+        ALL_SIX_EMPTY(6),
+        ALL_SIX_OLD(6);
 
-        final int replicas;
+        final int keepers;
 
-        Loss(int replicas) {
-            this.replicas = replicas;
+        Loss(int keepers) {
+            this.keepers = keepers;
         }
     }
 
@@ -92,7 +97,13 @@ class LostMapVersionsTest {
         "ALL_EMPTY, 20",
         "ALL_OLD, 20",
         "THE_ONLY_ONE_EMPTY, 20",
-        "THE_ONLY_ONE_OLD, 20"
+        "THE_ONLY_ONE_OLD, 20",
+        "FIVE_OLD_ONE_AWAY, 20",
+        "FOUR_OLD_ONE_EMPTY_ONE_AWAY, 20",
+        "FOUR_OLD_ONE_EMPTY_ONE_AWAY, 1",
+        "ONE_OLD_FOUR_EMPTY_ONE_AWAY, 20",
+        "ALL_SIX_EMPTY, 20",
+        "ALL_SIX_OLD, 20"
     })
     void aNodeThatReturnsUndoesNothingThatWasConfirmedSince(Loss loss, int lostChanges) {
         start(loss);
@@ -124,9 +135,9 @@ class LostMapVersionsTest {
         assertThat(world.nodes()).noneMatch(node -> hasToken(node, "leaked"));
     }
 
-    @Test
-    void theLaterOfTwoHistoriesThatWentOnFromOneVersionWins() {
-        Loss loss = Loss.ONE_OLD_ONE_EMPTY_ONE_AWAY;
+    @ParameterizedTest
+    @EnumSource(names = {"ONE_OLD_ONE_EMPTY_ONE_AWAY", "FOUR_OLD_ONE_EMPTY_ONE_AWAY", "ONE_OLD_FOUR_EMPTY_ONE_AWAY"})
+    void theLaterOfTwoHistoriesThatWentOnFromOneVersionWins(Loss loss) {
         start(loss);
         suffer(loss);
         away.restart();
@@ -226,14 +237,22 @@ class LostMapVersionsTest {
     }
 
     private void start(Loss loss, Plan plan) {
-        world = plan.replicas(loss.replicas).start();
+        world = (loss.keepers == 6 ? plan : plan.replicas(loss.keepers).mapOfThree()).start();
         operator = new Operator(world, "east");
+        if (loss.keepers == 6) {
+            world.run(A_WHILE);
+        }
         founders = List.copyOf(world.nodes());
         keepers = operator.status().keepers().replicas().stream()
                 .map(founders::get)
                 .toList();
+        assertThat(keepers).hasSize(loss.keepers);
         away = switch (loss) {
-            case ONE_OLD_ONE_EMPTY_ONE_AWAY, TWO_EMPTY_ONE_AWAY -> keepers.getLast();
+            case ONE_OLD_ONE_EMPTY_ONE_AWAY,
+                    TWO_EMPTY_ONE_AWAY,
+                    FIVE_OLD_ONE_AWAY,
+                    FOUR_OLD_ONE_EMPTY_ONE_AWAY,
+                    ONE_OLD_FOUR_EMPTY_ONE_AWAY -> keepers.getLast();
             default -> world.node("south-2");
         };
         issue("leaked");
@@ -250,15 +269,17 @@ class LostMapVersionsTest {
                 founders.stream().filter(node -> !node.equals(away)).toList();
         others.forEach(node -> node.restoreDisk(oldDisks.get(node)));
         int emptied = switch (loss) {
-            case ALL_OLD, THE_ONLY_ONE_OLD -> 0;
-            case ONE_OLD_ONE_EMPTY_ONE_AWAY, THE_ONLY_ONE_EMPTY -> 1;
+            case ALL_OLD, THE_ONLY_ONE_OLD, FIVE_OLD_ONE_AWAY, ALL_SIX_OLD -> 0;
+            case ONE_OLD_ONE_EMPTY_ONE_AWAY, THE_ONLY_ONE_EMPTY, FOUR_OLD_ONE_EMPTY_ONE_AWAY -> 1;
             case TWO_EMPTY_ONE_AWAY -> 2;
             case ALL_EMPTY -> 3;
+            case ONE_OLD_FOUR_EMPTY_ONE_AWAY -> 4;
+            case ALL_SIX_EMPTY -> 6;
         };
         keepers.subList(0, emptied).forEach(SimulatedNode::destroy);
         others.forEach(SimulatedNode::restart);
         world.run(A_WHILE);
-        if (keepers.size() > 1 && emptied > 0) {
+        if (keepers.size() > 1 && emptied > (keepers.size() == 6 ? 1 : 0)) {
             assertThat(operator.ask(new AdminRequest.OverrideGate(ClusterMetadata.KEEPERS, OverrideConsent.TO_LOSS)))
                     .isEqualTo(new AdminReply.Done());
             world.run(A_WHILE);

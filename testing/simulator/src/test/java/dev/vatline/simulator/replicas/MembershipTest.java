@@ -150,7 +150,7 @@ class MembershipTest {
     }
 
     private void callsGoOnWithoutTheKeepersAfter(Consumer<List<SimulatedNode>> restarts) {
-        start(World.plan());
+        start(World.plan().mapOfThree());
         add("south-new", "south");
         operator.awaitMap(map -> map.kernels().size() == 10);
         operator.awaitHealthy();

@@ -125,7 +125,7 @@ class MoreReplicasTest {
     }
 
     @Test
-    void theMapGetsAReplicaInEachRegionAndKernelsStayInTheirOwn() {
+    void theMapGetsTwoReplicasInEachRegionAndKernelsStayInTheirOwn() {
         start(World.plan());
 
         operator.amend(THREE);
@@ -133,7 +133,7 @@ class MoreReplicasTest {
 
         assertThat(operator.status().keepers().replicas())
                 .extracting(node -> map.node(node).region())
-                .containsExactlyInAnyOrder("east", "west", "south");
+                .containsExactlyInAnyOrder("east", "east", "west", "west", "south", "south");
         assertThat(operator.health().misplaced()).isZero();
         assertThat(operator.health().lead(ClusterMetadata.KEEPERS)).isNotNull();
     }

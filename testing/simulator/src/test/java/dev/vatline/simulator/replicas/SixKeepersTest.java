@@ -91,7 +91,7 @@ class SixKeepersTest {
     }
 
     private void start(Plan plan) {
-        world = plan.wideningMap().start();
+        world = plan.start();
         operator = new Operator(world, "east");
         world.run(A_WHILE);
     }

@@ -269,7 +269,7 @@ class SixReplicasTest {
 
     /** The vat and its caller are on kernel 0. */
     private void start(Plan plan) {
-        world = plan.wideningMap().start();
+        world = plan.start();
         operator = new Operator(world, "east");
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();

@@ -38,7 +38,19 @@ class AuditEntriesOfTheMapTest {
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void anOverrideFromAKeeperThatMissedManyChangesKeepsEveryEntry(long seed) {
+        start(World.plan().seed(seed).mapOfThree());
+        assertThatOverridesFromOneKeeperKeepEveryEntry();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void anOverrideFromOneOfSixKeepersKeepsEveryEntry(long seed) {
         start(World.plan().seed(seed));
+        operator.awaitSixKeepers();
+        assertThatOverridesFromOneKeeperKeepEveryEntry();
+    }
+
+    private void assertThatOverridesFromOneKeeperKeepEveryEntry() {
         SplittableRandom dice = world.random();
         for (int round = 0; round < 2; round++) {
             List<SimulatedNode> keepers = keepers();
@@ -58,6 +70,9 @@ class AuditEntriesOfTheMapTest {
             world.run(A_WHILE);
             assertThat(operator.ask(new AdminRequest.OverrideGate(ClusterMetadata.KEEPERS, OverrideConsent.TO_LOSS)))
                     .isEqualTo(new AdminReply.Done());
+            if (keepers.size() > 2) {
+                overrideKernelsThatLostTwoDisks();
+            }
             operator.awaitHealthy();
 
             assertThat(subjectsOf("token create")).isEqualTo(issued);
@@ -99,6 +114,15 @@ class AuditEntriesOfTheMapTest {
                 .forEach(world::await);
 
         assertThat(subjectsOf("token create")).containsExactlyInAnyOrderElementsOf(names);
+    }
+
+    private void overrideKernelsThatLostTwoDisks() {
+        world.run(A_WHILE);
+        for (int kernel : world.kernelIds()) {
+            if (operator.health().lead(kernel) == null) {
+                var _ = operator.ask(new AdminRequest.OverrideGate(kernel, OverrideConsent.TO_LOSS));
+            }
+        }
     }
 
     private void start(Plan plan) {

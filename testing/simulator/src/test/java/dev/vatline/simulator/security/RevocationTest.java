@@ -39,6 +39,7 @@ class RevocationTest {
     private final World world = World.plan()
             .tuning(Tuning.DEFAULT.withoutDiversions())
             .regions("east", "west", "north")
+            .nodesPerRegion(4)
             .start();
     private final Operator operator = new Operator(world, "east");
     private List<String> keepers;
@@ -47,6 +48,7 @@ class RevocationTest {
 
     @BeforeEach
     void connectToTheNode() {
+        operator.awaitSixKeepers();
         operator.amend(new MetadataChange.Issue(LEAKED));
         AdminReply.Reports status = operator.status();
         keepers = status.keepers().replicas().stream()
@@ -75,7 +77,7 @@ class RevocationTest {
 
     /** It shares its kernels with the first, and has never spoken to the second. */
     @ParameterizedTest
-    @ValueSource(strings = {"west-1", "north-1"})
+    @ValueSource(strings = {"west-2", "north-2"})
     void aNodeThatCanReachOnlyOnePeerHearsFromIt(String peer) {
         assertThat(keepers).doesNotContain(peer);
         cutOff(name -> !name.equals(peer));
@@ -211,7 +213,7 @@ class RevocationTest {
 
         AdminReply.Reports status = operator.status();
         var denial = new Denial(LEAKED.digest(), Tokens.digest(World.TOKEN));
-        assertThat(status.nodesBehind(version)).hasSize(3);
+        assertThat(status.nodesBehind(version)).hasSize(4);
         assertThat(world.await(new Denier(command, status.map(), denial).tell(status.nodesBehind(version))))
                 .isEmpty();
 
@@ -262,7 +264,7 @@ class RevocationTest {
         world.run(Duration.ofMinutes(5));
         Token spare = new Token("spare", Tokens.digest("spare"), Grant.everything("spare"));
 
-        assertThat(operator.status().nodesBehind(version)).containsExactly("west-0", "west-1", "west-2");
+        assertThat(operator.status().nodesBehind(version)).containsExactly("west-0", "west-1", "west-2", "west-3");
         assertThat(askStray(new AdminRequest.Amend(new MetadataChange.Issue(spare))))
                 .isInstanceOf(AdminReply.Unavailable.class);
 
