@@ -17,7 +17,10 @@ final class NewFolders {
         if (status instanceof AdminReply.Reports reports) {
             Health health = new Health(reports);
             List<String> fresh = health.nodesOnNewFolders();
-            boolean mayBeMost = 2 * fresh.size() > reports.keepers().replicas().size();
+            int smallestGroup = Math.min(
+                    reports.keepers().replicas().size(),
+                    reports.replication().orElseThrow().replicas());
+            boolean mayBeMost = 2 * fresh.size() > smallestGroup;
             boolean isAskedFor = health.problems().stream().anyMatch(problem -> problem.contains("nodes accept"));
             accept(world, admin, mayBeMost && isAskedFor ? fresh : targetsOfWholeMoves(reports));
         }

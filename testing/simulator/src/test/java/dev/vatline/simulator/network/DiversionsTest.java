@@ -122,7 +122,7 @@ class DiversionsTest {
 
     @Test
     void aStaggeredRestartMakesFewDials() {
-        World world = World.plan().nodesPerRegion(30).start();
+        World world = World.plan().nodesPerRegion(30).mapOfThree().start();
         world.losePower();
         long before = dials(world);
         world.nodes()
