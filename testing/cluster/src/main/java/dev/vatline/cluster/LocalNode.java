@@ -101,7 +101,7 @@ public final class LocalNode {
         try {
             String config = configFile().toString();
             return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
-                    .filter(found -> found.info().commandLine().orElse("").endsWith(" " + config));
+                    .filter(found -> ProcessFacts.commandLine(found).endsWith(" " + config));
         } catch (IOException | NumberFormatException neverStarted) {
             return Optional.empty();
         }

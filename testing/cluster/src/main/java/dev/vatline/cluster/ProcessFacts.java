@@ -1,6 +1,9 @@
 package dev.vatline.cluster;
 
 import dev.vatline.platform.ProcFile;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What the JDK does not tell about a process. Linux has it in a file, and other systems through {@code ps}. */
@@ -8,6 +11,21 @@ final class ProcessFacts {
     static final boolean LINUX = System.getProperty("os.name").equals("Linux");
 
     private ProcessFacts() {}
+
+    /** Empty if the process has ended. On Linux the JDK gives only the first 4 KiB, which a class path can fill. */
+    static String commandLine(ProcessHandle process) {
+        if (!LINUX) {
+            return process.info().commandLine().orElse("");
+        }
+        try {
+            byte[] arguments = Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+            return new String(arguments, Charset.forName(System.getProperty("native.encoding")))
+                    .replace('\0', ' ')
+                    .strip();
+        } catch (IOException ended) {
+            return "";
+        }
+    }
 
     static boolean isStopped(ProcessHandle process) {
         return fact(process, "State:", "state=").startsWith("T");
