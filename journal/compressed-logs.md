@@ -28,3 +28,10 @@ A node leaves that file behind, and the next start deletes any that are over an 
 - **Not on disk.** A sync's cost hardly depends on its size.
 
 A packet's length now depends on its contents. Someone who can both watch the network and put text into a kernel's batches could learn from that whether the text also occurs elsewhere in the same batch.
+
+## Second reading
+
+An independent reading, by a model, found no fault, and no test was changed. Native and Java code each read the other's blocks for 2,000 random packets, and the library fell back to Java when its temporary folder was missing.
+The two give blocks of different lengths, so simulated byte counts can differ on a machine where the native code cannot load.
+The first packet loads the library on its loop, which took 0.3 s on an overloaded machine. That happens once in a node's life, and was left.
+[Rolling upgrades from 0.5.0](forms-of-version-six.md#on-real-processes) turned compression on under load.

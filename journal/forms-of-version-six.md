@@ -56,6 +56,20 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 
 `Welcome` has the bytes that it had at 5. `Repair.Point` is gone, and 0.5.0 sends it only at version 4. The charter's format is the same, and no file is new in a data folder.
 
+## Marks that changed with the work on speed, six replicas, events and the archive
+
+A second independent reading, by a model, compared the texts behind the marks, for the jars of 0.5.0 and of this release. It found no form that is new at version 5 and missing above.
+
+| Class | Why its mark changed |
+|---|---|
+| Those in `kernel.link`, `node.metadata` and `node.auditlog`, `ObjectThrottle`, `CutRecords`, `FirstMetadataFormat`, `Manifest` | A class, package or field was renamed. The bytes are the same. |
+| `AdminRequest`, `AdminReply`, `PeerMessage` | `Records` writes the names of a sealed interface's records, and no other name. `Chartered`, `ReadCharter` and `CharterCopy` therefore kept theirs, while `Amendment`, `Charter` and `Seat` could change. New components are last and `Optional`, and new constants are last. |
+| `Host`, `HostSteps`, `SystemObject`, `Service`, `Lane`, `CallQueue` | Methods and tables were added. No method of 0.5.0 is gone or has other types. |
+| `Context`, `Continuation`, `Grant`, `Token`, `Members`, `ClusterMetadata`, `LostRaise`, `FromNode`, `CutMark` | Each writes more only for a form of the first table. |
+| `Space`, `RunQueue`, `LogEntry`, `Packets` | New codes at the end, all in the first table. An append and a release have their old bytes. |
+| `CborWriter`, `LabelSet`, `ValueWriter`, `Briefing`, `ReplicaRows` | They copy or size their buffers in another way. |
+| `Compression`, `FinalBatches`, `MarkedLog`, `OldSkips`, `Requester`, those of topics and histories, and those in `node.archive` | They are new, and wait for version 6. |
+
 ## While kernels are raised one by one
 
 A kernel that is still at 5 can be sent a frame, a skip or a moving vat of version 6, and saves it. Every node then runs this release, which reads both forms at either version. An owned failure becomes an ordinary one, and labels make the header longer.
@@ -95,6 +109,9 @@ The seeds of `RandomRunsTest` stay at 5. One of them, 1493, hung at 6 until `Gap
 | Each release's client passed `once` a vat's promise of a time at version 5, and both retried every key at 6. | All got their first results. Only this run had the final form of times. |
 | In a mixed cluster, each release's commands added a node, drained one, and abandoned a region. | All ended. |
 | 0.5.0 restored this release's backup of version 5. This release restored one of version 6 that 0.5.0's command had taken. | Every vat had its rows. |
+| With compression, tentative entries and the map of six: four more such upgrades, all with `spread` and running ahead. One had six nodes, whose map the raise widened, and one had random programs. | The checker passed all 200,000 requests. The machine was overloaded, so their times say nothing. |
+| 0.5.0 was killed in flight while it ran ahead. This release finished its folders, and restored its backup. | The checker passed both. |
+| A service kept 40 calls waiting, with a caller and a worker of 0.5.0, while its nodes were all new, all old, all new and raised. | Each of 3,795 calls had its answer, one key and its place in its lane. Seven commands of version 6 were refused before the raise, by either release's nodes. |
 | A full stop from the second release, with map 1 | Its token was refused before the fix, and works after it. |
 
 That last run also showed that `status` calls the keepers' folders new after a full stop from the first two releases, whose keepers recorded no kernels. That looks like a loss of their rows, so the changelog says to accept those folders.

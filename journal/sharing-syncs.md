@@ -84,6 +84,16 @@ What is left for a dense node is cheaper turns. Each 100 ms that the loop saves 
 The gap and the riding only delay, so they have no rule of safety to remove. `SharedWritesTest` fails without the gap's timer. The random runs give each seed a least gap of 0, 10 or 20 ms.
 Of 60 runs of `vatline sim ahead`, a batch was held in 8 and an acknowledgment waited in all. With the final rule, 2,000 of those runs, 150 of `sim --gathered` and 80 of `sim --spread` had no violation.
 
+## Second reading
+
+An independent reading, by a model, found no fault. No existing test was changed, though busy `spread` seeds now draw a gap.
+
+- Each hold sets a timer, and each way out of `Member.advance` flushes or holds. So no entry or hard state is left unwritten, though the writer no longer flushes by itself.
+- A second copy can pass an acknowledgment that is waiting to ride. The receiver then drops the original by its serial, and takes a twin for a loss only after 60 ms or more, so riding cannot turn copies on.
+- Both delays also apply at version 5, beside nodes of 0.5.0. [Rolling upgrades](forms-of-version-six.md#on-real-processes) ran with them on real processes, one of them ending with `sync_gap = "20ms"` under faults.
+
+Another 2,000 runs of `vatline sim ahead`, from the seeds 8800000 and 8801000, had no violation.
+
 ## Not kept, or not built
 
 | Idea | Why not |
