@@ -317,7 +317,6 @@ public record ClusterMetadata(
         return "%s (whose [cluster] settings have the fingerprint %016x)".formatted(map.cluster(), fingerprint);
     }
 
-    /** The format and the cluster's version keep their places in every later format. */
     /** Whether release 0.5.0 cannot decode it. */
     public boolean needsVersionSix() {
         return hasTail()
@@ -331,6 +330,7 @@ public record ClusterMetadata(
         return !unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS || !paused.isEmpty();
     }
 
+    /** The format and the cluster's version keep their places in every later format. */
     public byte[] encode() {
         Encoder out = new Encoder(1024).tag(FORMAT).number(clusterVersion).number(fingerprint);
         layout.write(out);
