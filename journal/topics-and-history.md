@@ -50,10 +50,29 @@ Reading does not grow with the number of vats. A million vats are `--scale 10`, 
 ## Checks
 
 `EventTraffic` runs in `vatline sim`: vats move, come back and end, while three subscribers fail, crash, come late and leave. 100 runs were made: 40 in `EventRunsTest`, and 60 from seed 7200000 with `--services`.
-Three of those 60 first failed since the checker refused a call that was recorded as failed when its vat had ended, which is true. Seed 7200012 fails later, when its clients close and a session stays. Its cause is not known.
+Three of those 60 first failed since the checker refused a call that was recorded as failed when its vat had ended, which is true. Seed 7200012 failed for a reason in the simulator, which the second reading found.
 `EventRunsTest` shows that the runs fail if a target offers nothing, if an ended vat does not wait, or if no turn is recorded. `EventsIT` reads the payment hub's events in all three ways on real nodes, through moves, an upgrade and a kill of every node.
-The random runs have no upgrade, restore or abandoned kernel beside topics. `TopicsTest`, `HistoryTest` and `LostTopicShardTest` have one case of each.
+Those runs have no upgrade, restore or abandoned kernel beside topics. `TopicDisasterStormTest` has the last two, and `TopicsTest` one upgrade.
 
 ## Changed tests
 
 None was loosened. `UuidsTest` moved with its class, and `PostingsIT` shares its way of starting a writer.
+
+## Second reading
+
+This was an independent reading, by a model. It found four faults, and each now has a test.
+
+| Fault | Fix |
+|---|---|
+| Only kernels that had had entries had a copy of a topic's subscribers. If those and the shard were abandoned, the subscriptions went silently, and the next subscriber let entries be deleted that the others were owed. | `subscribe` gives the list to every kernel. So it waits for any that is down, and the topic counts toward each kernel's 1,000. A copy at the subscriber's shard alone could be lost with the topic's. |
+| One turn sent a batch to every idle subscriber. With a heap of 64 MiB, ten batches of 512 KiB failed that turn, and the topic stopped. | A turn begins no batch after 1 MiB, and asks for another turn. |
+| A page of a story had 200 turns, whatever their size. With a small heap, a story of large turns could not be read. | A page also ends after 512 KiB. |
+| `vatline history` and the console showed a call that a vat made for Ann just as one that Ann made. | They say "for ann". |
+
+**Seed 7200012** was the simulator's fault. A node stalled for 8 s during the skip of 26 hours, and a client hung up on it. The skip took that for quiet and jumped an hour, so the session rightly expired. Nodes no longer stall in that skip, and the check is unchanged.
+
+**The relaxed checker** was right in kind: a call that waits behind a parked turn when its vat ends is recorded as failed. Seed 68100137 reported that same case. But it excused `VatEnded` in any vat. Now it does so only in the vat that the run ends, and nothing may follow from such a request.
+The test that moved to `UnclearNamesTest` is stricter than the expected failure that it replaced.
+
+**Runs.** `vatline sim --services` made 400 runs from seed 7300000 before these fixes, of which one failed as 7200012 did, and passes now. After the fixes of the simulator and of abandoning, 250 from seed 7400000 passed.
+`TopicDisasterStormTest` made 150 runs that abandon, 60 that restore and 12 that retire, before the fixes, and 8 of each after them. It has moves, but no crashes. All three kinds fail if a target does not offer what a vat has brought.
