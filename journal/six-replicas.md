@@ -82,7 +82,7 @@ It also elects twins, parts a region's followers, grows and shrinks the group, a
 
 | Check | Result |
 |---|---|
-| Fresh storms: about 79,000 of `SixStorm`, and about 1,100 of the other three | None of 81,764 in all lost a commit or stalled. The aim was 100,000. |
+| Fresh storms: about 79,000 of `SixStorm`, and about 1,100 of the other three | None of 81,764 in all lost a commit or stalled. The [second reading](#second-reading) took that past 100,000. |
 | `SixStorm` without the first rule, or the second, and without that refusal | 99 of 632 runs, and 45 of 622, lost a commit or had two leaders in a term. |
 | Whole clusters under the oracle: 210 with six replicas, and 58 of nine nodes with a map of six | All passed. |
 | Whole clusters that abandon a region beside a map of six | 20 of 21 passed. In seed 400, the checker's last survey met a change of leader and gave up. The [second reading](#second-reading) says why. |
@@ -128,3 +128,5 @@ So the checker's own calls kept the planner moving leaders, and a survey rightly
 **Seed 73200047** of `vatline sim --spread` never became healthy. Two new folders held up a drain, as the manual says they do. The simulated operator took the map's six for the size of a kernel, and so accepted neither. It now counts the smaller group.
 
 The gate's skip after a snapshot drops no acknowledged entry that could commit, because `Generations.install` refuses a snapshot whose end the log holds. The three changed tests above are as strict as before.
+
+Fresh seeds added 23,652 storms, of which about 320 were of the three older kinds, for 105,416 in all. They also added 36 whole clusters that abandon a region beside a map that may widen, and 97 spread ones. None failed.
