@@ -53,7 +53,7 @@ So the callback is not held while a batch is unmarked, and a backlogged leader l
 | Cores a node | 1.16, 0.95, 0.94 | 0.87, 0.79, 0.77 |
 | Bytes sent for a call, in the runs with steady counts | 1,128, 976 | 579, 565 |
 
-So the median fell by about 110 ms, the processor time by a seventh and the bytes by nearly half. The p99 did not fall on that host. The chain of 6.4 s was not traced, and may have been a lost leader or a stall.
+So the median fell by about 110 ms, the processor time by a seventh and the bytes by nearly half. The p99 did not fall on that host. The cause of the chain of 6.4 s is [not known](#second-reading).
 
 ## A takeover
 
@@ -76,7 +76,7 @@ The log's storm has a second form too, whose leaders write tentative batches aga
 | A flag in an undecided batch counts | Not tried, since it takes an abandonment too. It has a named test. |
 | A void is passed in one step | Not tried, since it takes an override too. It has a named test. |
 
-With every rule, 48,000 fresh seeds had no violation, on two builds. That is short of the 100,000 that such a change should have.
+With every rule, 88,000 fresh seeds had no violation, on four builds. That is short of the 100,000 that such a change should have.
 
 On six real processes under `spread`, 0.5.0's `chaos` made 55,569 calls with no violation. Meanwhile each node was restarted on this release, one went back and forth, the version was raised, and a region was killed. A node of 0.5.0 then refused its folder.
 
@@ -84,3 +84,23 @@ On six real processes under `spread`, 0.5.0's `chaos` made 55,569 calls with no 
 
 - `RunAheadTest` now runs at both versions.
 - `LostKernelsAblationTest` removes the flag in `Rollback.findsFlag`, since the flag can now be in a note as well as in a row. Its seeds and its demand are the same.
+- `RandomRunsTest.aNodeThatSendsBeforeItCommitsIsCaught` removes the wait in `Leading.append`, which plain, confirmed and tentative batches all pass, as all passed `commit` before.
+- In runs that abandon, the simulated operator repeats a refused override twice. It still overrides only a wait that the manual explains.
+
+## Second reading
+
+An independent reading, by a model, found no way to lose a commit or to show a void one. It found the first two changed tests as strict as before, and made the other two changes.
+
+**Notes with only new causes are enough.** A cause is in the note of the first batch that depends on it. That batch is kept only if its needs are final, and then so is the cause, or if a need is lost, and then the cause is asked for. No later batch is decided before it.
+
+**Two small bugs** came from crossing this with [the archive](archive.md). A new leader took a view at a bare mark among the batches that it kept. And a leader that replayed its log took an old full copy's cut for one that was still wanted, and refused backups for six seconds.
+
+**Crossings.** A variant of `sim ahead`, which was not kept, added to each run a backup, an archive, a drain, a retirement, or an override from one disk that had undecided batches. It restored the backups and cuts, and checked their books.
+It made 586 runs, a fifth of each kind and about 45% with a void, with no violation. The archive's runs had no power at first: with tiny logs, an archiver that kept void batches passed 17 of 17. With 4 MiB of log retained it failed 5 of 12, and 24 of the runs were of that form. `ArchiverTest` now has the case.
+
+**A run that stalled was the simulated operator's fault.** In `abandoningSpread(9100036)`, a node with slow turns stalled through both of an override's questions and answered others in between. The override was rightly refused, and never repeated.
+The seed failed only about once in ten runs, because operators' decisions had truly random numbers, which changed the length of compressed packets. 73 fresh seeds of that setting passed.
+
+**The chain of 6.4 s was not alone.** That run also counted 197,000 calls a second in place of 125,000, with the usual cores. The count is a sweep of 15,000 desks, 512 at a time, so the last sweep must have come about 13 s late.
+That suggests a disturbance of at least that length which began as the timed window ended. No log was kept, and the reading found no wait in the marks that could last so long.
+One suspect is as old as running ahead: a leader that starts over stands again, and replays up to 120 MB from its checkpoint, though its followers are ready. That is about a second of processor time at the rate above, in every kernel of the region.
