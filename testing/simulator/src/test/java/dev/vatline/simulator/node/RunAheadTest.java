@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -374,12 +375,24 @@ class RunAheadTest {
         assertOneRunCountsAfterAnOverrideOfTheMap(_ -> {});
     }
 
+    @Test
+    @ExpectedToFail("the map has lost its record that the batch was taken back, and the neighbour keeps it")
+    void noTurnCountsTwiceIfItsKernelIsLostWithTheMapsRecord() {
+        assertOneRunCountsAfterAnOverrideOfTheMap(SimulatedNode::crash, SimulatedNode::destroy);
+    }
+
     private void assertOneRunCountsAfterAnOverrideOfTheMap(Consumer<SimulatedNode> toLastKeeperBetweenRuns) {
+        assertOneRunCountsAfterAnOverrideOfTheMap(toLastKeeperBetweenRuns, _ -> {});
+    }
+
+    private void assertOneRunCountsAfterAnOverrideOfTheMap(
+            Consumer<SimulatedNode> toLastKeeperBetweenRuns, Consumer<SimulatedNode> toSendersNodesAfterwards) {
         Client witness = westernClientOn(5);
         Station neighbour = witness.await(witness.lookup("station-5", Station.class));
         SimulatedNode keeper = world.node("south-0");
         boolean hasRunAgain = runsATurnAgain(0, hostsOf(5), () -> toLastKeeperBetweenRuns.accept(keeper));
         keeper.crash();
+        holdersOf(4).forEach(toSendersNodesAfterwards);
         goOnFrom(keeper, List.of(ClusterMetadata.KEEPERS, 0, 3, 6));
         abandonKernel4(holdersOf(4));
 
