@@ -21,6 +21,9 @@ So branches were laid out, and calls inlined, for a load that no busy node has. 
 | With the cuts in garbage | 55 | 69.1 | 66.9 | 94.4 | 92.6 |
 | The same | 30 | 71.9 | 68.3 | 98.6 | 92.2 |
 
+The option was also timed alone on a quiet machine, in three alternate runs of `far` on 15 dense nodes. The median went from 702, 675 and 689 ms to 677, 650 and 669, and the p99 from 890, 771 and 854 to 876, 730 and 867.
+A node took 0.85, 0.76 and 0.76 cores before, and 0.76, 0.73 and 0.78 after, so that gain is not shown there.
+
 With both, three nodes at the light load took 0.350 cores each against 0.373. A start took 4.7 to 5.7 s of a node's processor time against 6.2 to 7.0, and idle nodes had 147 to 161 MiB against 148 to 158. Those are single pairs too.
 One `bench fault restart-all` gave only right answers, on too busy a machine for its times to count. So a node's return under load, and a takeover by a cold node, have no figure.
 

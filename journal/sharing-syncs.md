@@ -48,7 +48,15 @@ A `far` hop waits for most of a gap, and not half, since its packet also waits f
 
 So the gap follows the disk. It is five times the time by which a usual write exceeds the quickest, and at most 10 ms. My first rule took the whole time of a write, and so also waited for a disk that is merely slow.
 A disk whose times only vary is still taken for a crowded one. In the simulator, a `far` chain took 553 ms with steady syncs of 2 ms, and 593 with syncs of 0.4 to 4. A log never waits for a gap that fewer than two batches would share. Such a gap saves next to nothing, as the row for 4 ms shows.
-The rule for crowded disks was chosen from these fixed gaps, and has not been timed itself.
+The rule for crowded disks was chosen from these fixed gaps. It was then timed by itself, in three alternate runs of `far` on 30 nodes and one disk. The host took more time from the runs without it.
+
+| | Without | With |
+|---|---|---|
+| p50, ms | 674, 741, 675 | 637, 676, 628 |
+| p99 | 753, 816, 734 | 690, 1,283, 704 |
+| Cores a node | 0.69, 0.67, 0.69 | 0.68, 0.66, 0.68 |
+| Syncs a call | 1.37, 1.15, 1.34 | 1.24, 1.02, 1.22 |
+
 
 `sync_gap` sets a least gap, for those who would rather have the cores. It is zero by default, because the time of a `far` chain matters more.
 

@@ -8,3 +8,28 @@ On one 32-core machine, the nodes share a disk whose syncs take 1 to 5 ms under 
 2. With a disk for each node, where do the slowest chains wait?
 3. What do six replicas cost there?
 4. What do a lost machine and a lost region cost at the peak, with no undo rows?
+
+## The method
+
+Thirty virtual machines of four cores stood in three regions, 80 ms apart by round trip. Three more each ran one generator of
+`bench chain --load peak --scale 20 --vats-per-node 1000 --keyed --warm-up 45 --seconds 30 --run`. Nodes had `run_ahead`, three replicas and `-Xmx6g`. Each figure is one run, with 1,800 chains.
+The network goes through a tunnel that uses a quarter of a core on each machine.
+
+## The first cluster had too little of its cores
+
+The bare relay had a `far` median of 499 to 538 ms on its 30 machines, and a p99 of 568 to 620. It needs a quarter of a core. Under the peak, the hosts took up to 1.9 of a machine's four cores for other guests, and over half a core from 15 machines.
+A round trip within a region then took up to 2 ms at best, and 8 to 26 ms on many connections. So this cluster answers none of the questions about times.
+
+| `far` | p50, ms | p99 | Cores a node | Packets a call | Bytes a call | Wrong answers |
+|---|---|---|---|---|---|---|
+| 69739fe7, two kernels a node | 2,959 | 5,537 | 1.36 | 1.46 | 1,893 | 0 |
+| 19a9e485, two kernels a node | 3,447 | 4,861 | 1.26 | 1.43 | 969 | 0 |
+| 19a9e485, one kernel a node | 2,231 | 11,744 | 0.89 | 0.54 | 754 | 0 |
+
+It did show these.
+
+- **A second kernel on each node costs 40% more processor time,** and 2.6 times the packets. The default of two for four cores may be wrong for this load.
+- **Running ahead passes a starved machine's delay to its whole region,** as [the simulator said](running-ahead-at-scale.md). No figure without running ahead was taken beside it.
+- **The balancer adds to the trouble.** In three minutes it ordered 38 moves of followers and 16 of leaders. One rule moved a leader off a slow machine, and another moved one onto it to even the counts.
+- **A lost region's kernels all went to one other region.** With one kernel a node, ten machines were killed at the peak. Two survivors then led three kernels each on their one loop, beside idle cores, while the third region took none.
+  The cluster served, but fell behind for good. Chains timed out, and the run was ended before its check of the answers. New leaders should be dealt over both regions, and a node should use its idle cores for them.
