@@ -18,7 +18,7 @@ The network goes through a tunnel that uses a quarter of a core on each machine.
 ## The first cluster had too little of its cores
 
 The bare relay had a `far` median of 499 to 538 ms on its 30 machines, and a p99 of 568 to 620. It needs a quarter of a core. Under the peak, the hosts took up to 1.9 of a machine's four cores for other guests, and over half a core from 15 machines.
-A round trip within a region then took up to 2 ms at best, and 8 to 26 ms on many connections. So this cluster answers none of the questions about times.
+So this cluster answers none of the questions about times.
 
 | `far` | p50, ms | p99 | Cores a node | Packets a call | Bytes a call | Wrong answers |
 |---|---|---|---|---|---|---|
@@ -29,7 +29,8 @@ A round trip within a region then took up to 2 ms at best, and 8 to 26 ms on man
 It did show these.
 
 - **A second kernel on each node costs 40% more processor time,** and 2.6 times the packets. The default of two for four cores may be wrong for this load.
-- **Running ahead passes a starved machine's delay to its whole region,** as [the simulator said](running-ahead-at-scale.md). No figure without running ahead was taken beside it.
+- **One machine's loss restarted its whole region.** When one lost power, its kernel had a new leader after about 1.4 s. Within the next second, the region's nine other kernels each began a new term, presumably to take back batches.
+  Running ahead probably also passes a starved machine's delay to its region, as [the simulator said](running-ahead-at-scale.md), but no run without it was made.
 - **The balancer adds to the trouble.** In three minutes it ordered 38 moves of followers and 16 of leaders. One rule moved a leader off a slow machine, and another moved one onto it to even the counts.
-- **A lost region's kernels all went to one other region.** With one kernel a node, ten machines were killed at the peak. Two survivors then led three kernels each on their one loop, beside idle cores, while the third region took none.
+- **A lost region's kernels all went to one other region.** With one kernel a node, the region's other nine machines were killed 15 s later, and all had new leaders within a second or so. Two survivors then led three kernels each on their one loop, beside idle cores, while the third region took none.
   The cluster served, but fell behind for good. Chains timed out, and the run was ended before its check of the answers. New leaders should be dealt over both regions, and a node should use its idle cores for them.
