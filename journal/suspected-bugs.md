@@ -12,6 +12,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
 | Services | Real runs with posts ended with 35 to 44 settled promises. They were taken for the nodes' own posters', but that was not checked. |
 | The random runs | Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch of runs, and not when it ran alone. It had a burst of audit copies, which has since been bounded. A seed should repeat exactly. |
+| Links | In the kernels' random run with seed 700, moves and version 6, five kernels exchange some 40,000 tiny packets in nine seconds while the wall clock stands still. The run has about 1,050 steps of programs in each build, and took 75,000 events before the work on crowds, 184,000 after it, and 248,000 with 2d80297a. Its limit is 200,000, and with no limit it comes to rest and passes. The other 142 such seeds together changed by 1%. What circulates is not known. |
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
