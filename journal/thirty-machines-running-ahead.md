@@ -34,3 +34,9 @@ It did show these.
 - **The balancer adds to the trouble.** In three minutes it ordered 38 moves of followers and 16 of leaders. One rule moved a leader off a slow machine, and another moved one onto it to even the counts.
 - **A lost region's kernels all went to one other region.** With one kernel a node, the region's other nine machines were killed 15 s later, and all had new leaders within a second or so. Two survivors then led three kernels each on their one loop, beside idle cores, while the third region took none.
   The cluster served, but fell behind for good. Chains timed out, and the run was ended before its check of the answers. New leaders should be dealt over both regions, and a node should use its idle cores for them.
+
+## The second cluster was the same
+
+Eight of its machines lost over a fifth of their time, and the worst 40%. The relay had a `far` median of 527 ms and a p99 of 758. 22cb606f had 3,287 and 4,317, with 1.34 cores a node and every answer right.
+
+Two such results raise another question, for a third cluster: **is it the stolen time, or running ahead, or the balancer?**
