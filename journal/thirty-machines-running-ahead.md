@@ -18,7 +18,7 @@ The network goes through a tunnel that uses a quarter of a core on each machine.
 ## The first cluster had too little of its cores
 
 The bare relay had a `far` median of 499 to 538 ms on its 30 machines, and a p99 of 568 to 620. It needs a quarter of a core. Under the peak, the hosts took up to 1.9 of a machine's four cores for other guests, and over half a core from 15 machines.
-So this cluster answers none of the questions about times.
+I took that for the whole cause of these times.
 
 | `far` | p50, ms | p99 | Cores a node | Packets a call | Bytes a call | Wrong answers |
 |---|---|---|---|---|---|---|
@@ -30,7 +30,6 @@ It did show these.
 
 - **A second kernel on each node costs 40% more processor time,** and 2.6 times the packets. The default of two for four cores may be wrong for this load.
 - **One machine's loss restarted its whole region.** When one lost power, its kernel had a new leader after about 1.4 s. Within the next second, the region's nine other kernels each began a new term, presumably to take back batches.
-  Running ahead probably also passes a starved machine's delay to its region, as [the simulator said](running-ahead-at-scale.md), but no run without it was made.
 - **The balancer adds to the trouble.** In three minutes it ordered 38 moves of followers and 16 of leaders. One rule moved a leader off a slow machine, and another moved one onto it to even the counts.
 - **A lost region's kernels all went to one other region.** With one kernel a node, the region's other nine machines were killed 15 s later, and all had new leaders within a second or so. Two survivors then led three kernels each on their one loop, beside idle cores, while the third region took none.
   The cluster served, but fell behind for good. Chains timed out, and the run was ended before its check of the answers. New leaders should be dealt over both regions, and a node should use its idle cores for them.
@@ -40,3 +39,19 @@ It did show these.
 Eight of its machines lost over a fifth of their time, and the worst 40%. The relay had a `far` median of 527 ms and a p99 of 758. 22cb606f had 3,287 and 4,317, with 1.34 cores a node and every answer right.
 
 Two such results raise another question, for a third cluster: **is it the stolen time, or running ahead, or the balancer?**
+
+## The third cluster: it is running ahead
+
+Both runs are of 22cb606f, with the balancer on, 40 s of warm-up and 1,200 chains. Every answer was right. Stolen time is one sample of ten seconds.
+
+| `far` | p50, ms | p99 | Cores a node | Packets a call | Machines that lost a fifth of their time; the worst |
+|---|---|---|---|---|---|
+| Without running ahead | **756** | **972** | 1.14 | 0.93 | Four; 30% |
+| With it | **2,702** | **11,589** | 1.22 | 1.35 | Two; 45% |
+
+**On uneven machines, running ahead made the median 3.6 times as long.** My first guess, that stolen time alone explained the earlier clusters, was wrong. 0.5.0 was as slow on the first cluster, so the final marks are not the cause.
+
+The likely cause is the one that [the simulator showed](running-ahead-at-scale.md). With 20 kernels in a region, every batch soon depends on every kernel, and so every hop waits for the region's slowest machine. Without running ahead, a chain waits only for the machines on its path.
+The rules that stop a kernel from running ahead look at its disk and its backlog, and evidently miss a machine that is short of processor time. That was not traced. `run_ahead_packets_total` would show it.
+
+So running ahead cannot become the default yet. These were not run: `near`, six replicas, the balancer off, and 69739fe7 or the relay on this cluster.
