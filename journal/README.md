@@ -225,5 +225,6 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Scale](scale.md) | From 9 processes to 600 real machines |
 | [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |
 | [Thirty machines, running ahead](thirty-machines-running-ahead.md) | The whole peak in the safe configuration, beside 0.5.0 and a bare relay |
+| [The layout](layout.md) | Grouped modules, names, a node's class path and the quick tests |
 | [Six hundred machines](six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |
 | [Costs of 0.5.0](costs-of-0.5.0.md) | Its fixes, timed against 0.4.0, and the check of its promises |
