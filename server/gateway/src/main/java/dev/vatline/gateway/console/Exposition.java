@@ -55,6 +55,11 @@ final class Exposition {
         return sample(family, seconds(micros), labels);
     }
 
+    /** For a gauge that has nothing to measure. No comparison with it holds, so it raises no alert. */
+    Exposition addNoValue() {
+        return sample(family, "NaN");
+    }
+
     @Override
     public String toString() {
         return text.toString();

@@ -49,9 +49,8 @@ final class NodeMetrics {
                 .add(report.mapVersion());
         writeDisk(report.disk(), out);
         writeClock(report.clock(), out);
-        report.archive()
-                .ifPresent(archive -> out.gauge("vatline_backup_age_seconds", "Since the last cut in the archive.")
-                        .addSeconds(archive.ageMillis() * 1000));
+        out.gauge("vatline_backup_age_seconds", "Since the last cut in the archive, or NaN with no archive.");
+        report.archive().ifPresentOrElse(archive -> out.addSeconds(archive.ageMillis() * 1000), out::addNoValue);
         writeReplicas(report.replicas(), out);
         writeEarlyPackets(report.replicas(), out);
         writeTables(report.replicas(), out);
