@@ -16,6 +16,7 @@ A node's class path is now spelled out, so its command line is long. `LocalNode`
 | Where | What |
 |---|---|
 | Libraries | The archive's cipher brought an older Protocol Buffers, and nodes then ended at their first exported span. Only `ConsoleIT` noticed. Nothing in the build refuses such a downgrade. |
+| The record | 16 recorded runs of 22cb606f passed, with 175,458 requests and 185 faults and changes, all spread and running ahead. They had six replicas, batches of keys, archives and the upgrade from 0.5.0. They had no power cuts, wrong clocks, services, topics or pauses. The slowest calls took 37 s, and were not traced. |
 | Timings | These have no figure from a quiet machine: six replicas against three, faults in the safe configuration, the archive's cost, `caller()` when unused, topics at a million vats, the neighbours' loads and the hogs, the ways in, the gate in regions of two, and compression and riding acknowledgments alone. |
 | Hogs | On busy cores, `timers` and `crowd` had a p99 of 2.9 and 2.2 s, against about 0.8 and 0.6 in 0.5.0. Their calm times were also much higher. |
 | Random runs | Final marks have 88,000 of the 100,000 that were asked for. |
