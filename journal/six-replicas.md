@@ -119,7 +119,7 @@ None was a bug of the product.
 **Growth has a weak moment.** A group grows one vote at a time, and with four votes one of three regions has two. Losing that region in those 0.3 s stops the map, and the override cannot rule out a loss.
 Every order of single changes passes through four, so it is a [known issue](../docs/known-issues.md).
 
-**A wrong answer, now a [known issue](../docs/known-issues.md#wrong-answers).** It is no case for the failure model, since it is silent and a neighbour could refuse to guess. If the map loses commits while a kernel that ran ahead is destroyed, nobody is left who knows which batches it took back, and a neighbour keeps one.
+**A wrong answer, [since ended](doubted-lists.md).** It is no case for the failure model, since it is silent and a neighbour could refuse to guess. If the map loses commits while a kernel that ran ahead is destroyed, nobody is left who knows which batches it took back, and a neighbour keeps one.
 That is so with three keepers too. The neighbour's disk and the map look just as they would if the batch had committed, when it must be kept.
 
 **Seed 400** had nothing to do with six, since its map was back at three. Its turns stall for up to 8 s even after the faults end, and its nodes count as dead after 1 s.

@@ -19,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -69,6 +70,15 @@ public final class AbandonCommand implements Callable<Integer> {
                     + " A retry of a request from before the loss then runs again.")
     private boolean forgetsKeys;
 
+    // Opens the kernels that hang on a lost one's last batches when the map has lost its record of them. Off, since a
+    // turn can then count twice. Turn it on if that is better than a restore. See journal/doubted-lists.md.
+    @Option(
+            names = "--keep-unsure-calls",
+            description =
+                    "With run_ahead, after the map has lost commits: keep the last calls that abandoned kernels"
+                            + " sent, though they may have taken those back and run the same turns again. A turn can then count twice.")
+    private boolean keepsUnsureCalls;
+
     @Mixin
     private Operator operator = new Operator();
 
@@ -87,8 +97,11 @@ public final class AbandonCommand implements Callable<Integer> {
                     Words.count(lost.size(), "kernel"), lost);
             return ExitCode.USAGE;
         }
+        if (!lost.isEmpty() || keepsUnsureCalls) {
+            operator.amend(new MetadataChange.Abandon(
+                    lost, Objects.requireNonNullElse(region, ""), Optional.of(keepsUnsureCalls)));
+        }
         if (!lost.isEmpty()) {
-            operator.amend(new MetadataChange.Abandon(lost, Objects.requireNonNullElse(region, "")));
             System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
         }
         print(salvage());

@@ -135,8 +135,7 @@ record AdminHandler(
             case AdminRequest.Break order ->
                 audited(order.kernel(), leader -> new KernelChanges(leader, who).breakPromise(order), reply);
             case AdminRequest.MakeRepairs order -> repair(order, who, reply);
-            case AdminRequest.OverrideGate(int group, List<Integer> present, var _) ->
-                overrideGate(group, present, who, reply);
+            case AdminRequest.OverrideGate order -> overrideGate(order, who, reply);
             case AdminRequest.Propose proposal -> amend(proposal, who, reply);
         }
     }
@@ -244,7 +243,10 @@ record AdminHandler(
         reply.accept(host == null ? NOT_HERE : new AdminReply.Done());
     }
 
-    private void overrideGate(int group, List<Integer> present, String who, Consumer<AdminReply> reply) {
+    private void overrideGate(AdminRequest.OverrideGate order, String who, Consumer<AdminReply> reply) {
+        int group = order.group();
+        boolean isLossless =
+                order.consent().filter(consent -> !consent.acceptsDataLoss()).isPresent();
         NodeLoop shard = shards.of(group);
         long nowMillis = shards.first().loop.wallMillis();
         overrides.around(
@@ -257,7 +259,7 @@ record AdminHandler(
                         AuditEntry.STARTED),
                 then -> shard.loop.execute(() -> {
                     ReplicaHost host = shard.replicas.get(group);
-                    then.accept(host != null && host.overrideGate(present));
+                    then.accept(host != null && host.overrideGate(order.present(), isLossless));
                 }),
                 isDone -> reply.accept(
                         isDone

@@ -296,7 +296,7 @@ public final class AdminRouter {
         askStatus(holders, status -> {
             List<NodeReport> nodes = status.nodes();
             List<Integer> silent = OverrideCheck.silent(holders, nodes);
-            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes), Optional.empty());
+            var order = new AdminRequest.OverrideGate(group, OverrideCheck.present(group, nodes), asked.consent());
             OverrideCheck.objection(group, nodes, self::nameOf)
                     .or(() -> silent.stream()
                             .filter(heard::contains)

@@ -114,6 +114,9 @@ public final class OverrideVerdict {
             sentences.add(
                     "If another kernel has had a call or an answer from those, this one stops for good."
                             + " With run_ahead, kernels that ran ahead of it may also undo calls that they have confirmed, to any of their vats.");
+        } else {
+            sentences.add(
+                    "With run_ahead, if a kernel is lost too and is abandoned, those that ran ahead of it stop, since nobody can say whether its last calls count.");
         }
         if (replicas.values().stream().anyMatch(replica -> replica.contents().isEmpty())
                 && status.clusterVersion() < Versions.V6) {

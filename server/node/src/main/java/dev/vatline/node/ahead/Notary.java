@@ -3,27 +3,33 @@ package dev.vatline.node.ahead;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.log.Leadership;
+import dev.vatline.node.map.DoubtedKernels;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.peer.AbortedBatches;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.Loop;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A keeper's side of the {@link AbortedBatches}. The leader saves each kernel's latest, and gives it out once that kernel has
- * been abandoned. From then on it takes no other, so that everyone who asks gets the same answer.
+ * been abandoned. From then on it takes no other, so that everyone who asks gets the same answer. It gives no answer that might be
+ * wrong: see {@link DoubtedKernels}.
  */
 final class Notary {
     /** The first byte of its rows among the keepers'. */
     private static final byte ROWS = 16;
+
+    /** @param challenge names this leadership, which began after any loss that it knows of */
+    private record Office(Leadership log, DoubtedKernels doubts, long challenge) {}
 
     private final Loop loop;
     private final Self self;
     private final Fates.Post post;
 
     private @Nullable Leadership granted;
-    private @Nullable Leadership log;
+    private @Nullable Office office;
 
     Notary(Loop loop, Self self, Fates.Post post) {
         this.loop = loop;
@@ -32,31 +38,42 @@ final class Notary {
     }
 
     /** It starts a moment later, when the map's new leader has told this node of every abandonment. */
-    void lead(Leadership leadership) {
+    void lead(Leadership leadership, DoubtedKernels doubts) {
         granted = leadership;
         loop.execute(() -> {
             if (leadership.equals(granted)) {
-                log = leadership;
+                office = new Office(leadership, doubts, loop.wallMillis());
             }
         });
     }
 
     void deposed() {
         granted = null;
-        log = null;
+        office = null;
     }
 
-    void take(int node, AbortedBatches aborted) {
-        if (log != null && aborted.kernel() < self.map().kernels().size() && !self.isAbandoned(aborted.kernel())) {
-            save(log, aborted);
-            log.commit(() -> tell(node, new PeerMessage.Witnessed(aborted.kernel(), aborted.term())));
+    void take(int node, PeerMessage.Testified testimony) {
+        AbortedBatches aborted = testimony.aborted();
+        int kernel = aborted.kernel();
+        if (office != null && kernel < self.map().kernels().size() && !self.isAbandoned(kernel)) {
+            save(office.log, aborted);
+            Optional<Long> challenge = Optional.of(office.challenge);
+            if (testimony.inReplyTo().equals(challenge)) {
+                office.doubts.clear(kernel);
+            }
+            var receipt = new PeerMessage.Witnessed(
+                    kernel, aborted.term(), office.doubts.contains(kernel) ? challenge : Optional.empty());
+            office.log.commit(() -> tell(node, receipt));
         }
     }
 
     void take(int node, PeerMessage.AskAbortedBatches question) {
-        if (log != null && self.isAbandoned(question.lost())) {
-            AbortedBatches aborted = saved(log, question.lost());
-            log.confirm(() -> tell(node, new PeerMessage.Testified(question.from(), aborted)));
+        if (office != null && self.isAbandoned(question.lost())) {
+            AbortedBatches aborted = saved(office.log, question.lost());
+            if (office.doubts.mayAnswer(question.from(), aborted, question.term())) {
+                office.log.confirm(
+                        () -> tell(node, new PeerMessage.Testified(question.from(), aborted, question.term())));
+            }
         }
     }
 

@@ -1,14 +1,17 @@
 package dev.vatline.node.ahead;
 
 import dev.vatline.log.Leadership;
+import dev.vatline.node.ahead.Fates.KernelTerm;
 import dev.vatline.node.peer.AbortedBatches;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new leader's first job. It learns the fates of the batches that earlier leaders left undecided, and takes back those that
@@ -21,6 +24,7 @@ import java.util.stream.Stream;
  *
  * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. They may already have had effects
  * elsewhere, unless its {@link AbortedBatches} calls them dead or one of their {@link Causes} is, so those are asked for instead.
+ * Keepers that may have lost its list do not answer, and this kernel then stays shut.
  * Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
  */
 final class Rollback {
@@ -35,7 +39,8 @@ final class Rollback {
     /** The kernels that were seen to be gone, and whether this replica has been confirmed as leader since. */
     private final Map<Integer, Boolean> gone = new HashMap<>();
 
-    private final Map<Integer, AbortedBatches> abortedByKernel = new HashMap<>();
+    /** The keepers' answers, each for one term of an abandoned kernel. */
+    private final Map<KernelTerm, AbortedBatches> abortedByTerm = new HashMap<>();
 
     private final IntConsumer keeper;
     private List<UndecidedBatch> undecided;
@@ -128,9 +133,11 @@ final class Rollback {
         }
     }
 
-    /** Takes the keepers' word on an abandoned kernel. */
-    void take(AbortedBatches aborted) {
-        abortedByKernel.put(aborted.kernel(), aborted);
+    /** Takes the keepers' word on a term of an abandoned kernel. Those of release 0.5.0 name no term, and mean all. */
+    void take(AbortedBatches aborted, Optional<Long> ofTerm) {
+        ofTerm.map(List::of)
+                .orElseGet(() -> awaited().stream().map(BatchId::term).toList())
+                .forEach(each -> abortedByTerm.put(new KernelTerm(aborted.kernel(), each), aborted));
     }
 
     /** This kernel's own. It need not await the rollback: a batch that dies of a need has that among its {@link Causes}. */
@@ -160,14 +167,18 @@ final class Rollback {
     private boolean countsAsFinal(BatchId need) {
         return fates.isFinal(need)
                 || (gone.getOrDefault(need.kernel(), false)
-                        && (abortedByKernel.containsKey(need.kernel()) || !fates.isAbandoned(need.kernel()))
+                        && (abortedBy(need) != null || !fates.isAbandoned(need.kernel()))
                         && !isDead(need));
     }
 
     private boolean isDead(BatchId need) {
-        AbortedBatches aborted = abortedByKernel.get(need.kernel());
+        AbortedBatches aborted = abortedBy(need);
         return fates.isDead(need)
                 || (aborted != null && !fates.isFinal(need) && aborted.isDead(need.term(), need.number()));
+    }
+
+    private @Nullable AbortedBatches abortedBy(BatchId need) {
+        return abortedByTerm.get(new KernelTerm(need.kernel(), need.term()));
     }
 
     private boolean findsFlag() {

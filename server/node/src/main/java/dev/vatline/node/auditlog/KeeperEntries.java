@@ -155,7 +155,11 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
             case MetadataChange.Drain(String name) -> List.of(AuditEntries.DRAIN, name, "");
             case MetadataChange.Replace it ->
                 List.of("node replace", it.dead(), "by " + it.name() + " at " + it.address() + inZone(it.zone()));
-            case MetadataChange.Abandon it -> List.of("abandon", "kernels " + it.kernels(), it.region());
+            case MetadataChange.Abandon it ->
+                List.of(
+                        "abandon",
+                        "kernels " + it.kernels(),
+                        (it.region() + (it.keepsUnsureCalls().orElse(false) ? " --keep-unsure-calls" : "")).strip());
             case MetadataChange.Repaired it -> List.of("abandon", "kernels " + it.kernels(), "the repairs have ended");
             case MetadataChange.Retire it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), it.region());
             case MetadataChange.Keep it -> List.of(AuditEntries.RETIRE, "kernels " + it.kernels(), "cancelled");

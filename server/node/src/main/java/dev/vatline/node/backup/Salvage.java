@@ -202,10 +202,25 @@ public final class Salvage {
     }
 
     private void sendRest(int kernel, AdminReply last, Iterator<AdminRequest> orders, QuestionQueue queue) {
-        Source.expect("kernel " + kernel, last, AdminReply.Done.class);
+        Source.expect("kernel " + kernel, explain(kernel, last), AdminReply.Done.class);
         if (orders.hasNext()) {
             queue.followUp(admin.ask(orders.next()), reply -> sendRest(kernel, reply, orders, queue));
         }
+    }
+
+    /** A kernel that is shut may be waiting for the operator. */
+    private AdminReply explain(int kernel, AdminReply reply) {
+        if (reply instanceof AdminReply.Unavailable
+                && tools.await(admin.ask(new AdminRequest.Status())) instanceof AdminReply.Reports status) {
+            return status.nodes().stream()
+                    .flatMap(node -> node.replicas().stream())
+                    .filter(replica ->
+                            replica.group() == kernel && !replica.problem().isEmpty())
+                    .<AdminReply>map(replica -> new AdminReply.Unavailable(replica.problem()))
+                    .findFirst()
+                    .orElse(reply);
+        }
+        return reply;
     }
 
     private record Round(ClusterMap map, boolean holdsMoves) {}

@@ -73,7 +73,7 @@ final class Amender {
             case MetadataChange.Widen widen -> amender.tokens.widen(widen.more());
             case MetadataChange.Rate rate -> amender.tokens.limit(rate.holder(), rate.callsPerSecond());
             case MetadataChange.Revoke(String name) -> amender.tokens.revoke(name);
-            case MetadataChange.Abandon(List<Integer> kernels, String region) -> {
+            case MetadataChange.Abandon(List<Integer> kernels, String region, var _) -> {
                 amender.abandon(kernels);
                 amender.abandonNodes(region);
                 Planner.turnBack(amender.draft, roll);
@@ -259,7 +259,7 @@ final class Amender {
                 throw new Objection("there is no kernel " + kernel);
             }
             ReplicaSet seat = draft.kernels().get(kernel);
-            if (Planner.canChange(seat, roll) && !roll.hasLostHistory(kernel) && !roll.isStuck(seat)) {
+            if (Planner.isUp(seat, roll)) {
                 throw new Objection(
                         "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));
             }

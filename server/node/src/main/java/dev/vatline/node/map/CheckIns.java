@@ -27,6 +27,7 @@ final class CheckIns {
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> ledMillis = new HashMap<>();
     private final Map<Integer, Long> refusedMillis = new HashMap<>();
+    private final Map<Integer, Long> undecidedMillis = new HashMap<>();
     private final Map<Integer, Integer> roomForKernels = new HashMap<>();
     private final Set<Integer> newFolders = new HashSet<>();
     private final Set<Integer> posting = new HashSet<>();
@@ -86,6 +87,20 @@ final class CheckIns {
         } else if (report.kind() != Progress.Kind.ECHOED) {
             refusedMillis.remove(report.kernel());
         }
+    }
+
+    /** The kernel hangs on an abandoned one's batch, whose fate nobody knows. See {@link DoubtedKernels}. */
+    void setUndecided(int kernel, long atMillis) {
+        undecidedMillis.put(kernel, atMillis);
+    }
+
+    void forgetUndecided() {
+        undecidedMillis.clear();
+    }
+
+    boolean isUndecided(int kernel) {
+        Long asked = undecidedMillis.get(kernel);
+        return asked != null && nowMillis - asked <= silentAfterMillis;
     }
 
     /** See {@link FolderDoubts}. */

@@ -26,6 +26,7 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Progress;
 import dev.vatline.node.peer.Testimony;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -87,6 +88,7 @@ public final class MapLeader {
     private final ListedChanges changes;
     private final SecondRegion secondRegion;
     private final LostVersions lost;
+    private final DoubtedKernels doubts;
     private final FolderIds folderIds;
     private final Expulsions expulsions;
     private final Set<Integer> reporters = new HashSet<>();
@@ -127,6 +129,7 @@ public final class MapLeader {
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
+        doubts = new DoubtedKernels(leadership.rows(), kernel -> roll.setUndecided(kernel, loop.steadyMillis()));
         this.widensMap = widensMap;
         expulsions = new Expulsions(leadership.rows(), roll);
         secondRegion = new SecondRegion(leadership, roll, outlet);
@@ -163,6 +166,7 @@ public final class MapLeader {
     void remind(byte[] begun) {
         if (records.lacksAny(begun)) {
             lost.suspect();
+            doubts.doubtAll(latest.map().kernels().size());
             records.presumeBegun(latest.map().kernels().size());
             records.add(List.of(), begun);
             if (records.isNew()) {
@@ -175,8 +179,10 @@ public final class MapLeader {
      * Takes this leader's term.
      *
      * @param isFirst whether this process has known no earlier leader, so that every keeper may have started on an old folder
+     * @param wholeSinceTerm the term before the overrides that brought this leader, if they gave up no commit. Otherwise it is {@code term}.
      */
-    public void elected(int term, boolean isFirst) {
+    public void elected(int term, boolean isFirst, int wholeSinceTerm) {
+        doubts.elected(term, wholeSinceTerm, latest.map().kernels().size());
         mayBeOld = isFirst;
         lost.elected(term, isFirst && !records.isNew());
         // A group that has been overridden at some time, and has no records, may have lost them.
@@ -352,15 +358,21 @@ public final class MapLeader {
     /** Gives an objection, or says that it is done once the amendment has committed and would outlive any one region. */
     public void amend(String who, MetadataChange amendment, List<Denial> denials, Consumer<AdminReply> then) {
         refresh();
+        boolean keepsUnsureCalls = amendment instanceof MetadataChange.Abandon abandon
+                && abandon.keepsUnsureCalls().orElse(false);
+        if (keepsUnsureCalls) {
+            roll.forgetUndecided();
+        }
         try {
             ClusterMetadata next = Amender.amend(latest, amendment, roll);
             if (hasAdministrator(latest, denials) && !hasAdministrator(next, denials)) {
                 throw new Amender.Objection("every other token that can administer and never expires was revoked"
                         + " without the map: create another first");
             }
-            if (amendment instanceof MetadataChange.Accept accept && roll.hasNewFolder(idOf(accept.name()))) {
+            if (keepsUnsureCalls
+                    || (amendment instanceof MetadataChange.Accept accept && roll.hasNewFolder(idOf(accept.name())))) {
                 // Only its entry in the audit log is part of the metadata.
-                next = next.withVersion(next.version() + 1);
+                next = next.withVersion(latest.version() + 1);
             }
             // An earlier attempt may have made the change, and its asker must not be told that it was held back.
             boolean isNew = next.version() > latest.version();
@@ -386,6 +398,9 @@ public final class MapLeader {
             }
             if (amendment instanceof MetadataChange.Expel(int group, List<String> names)) {
                 names.forEach(name -> expulsions.add(idOf(name), group));
+            }
+            if (keepsUnsureCalls) {
+                doubts.waive(next.map().heirs().stream().map(Heir::abandoned).toList());
             }
             ClusterMetadata listed = isNew ? revokeDenied(list(next, who, amendment), denials) : next;
             commit(listed, committed -> then.accept(confirmation(committed, amendment)));
@@ -473,6 +488,10 @@ public final class MapLeader {
         refresh();
         AdminReply page = auditLog.read(from);
         leadership.confirm(() -> then.accept(page));
+    }
+
+    public DoubtedKernels doubts() {
+        return doubts;
     }
 
     public KeeperCopies copies() {
@@ -623,6 +642,7 @@ public final class MapLeader {
             }
             latest = self.metadata();
             lost.suspect();
+            doubts.doubtAll(latest.map().kernels().size());
             latest.changes().forEach(auditLog::add);
             records.presumeBegun(latest.map().kernels().size());
         }

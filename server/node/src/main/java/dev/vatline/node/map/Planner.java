@@ -154,7 +154,10 @@ final class Planner {
 
     /** Whether a kernel can serve, as far as the keepers know. */
     static boolean isUp(ReplicaSet seat, CheckIns roll) {
-        return canChange(seat, roll) && !roll.hasLostHistory(seat.kernel()) && !roll.isStuck(seat);
+        return canChange(seat, roll)
+                && !roll.hasLostHistory(seat.kernel())
+                && !roll.isStuck(seat)
+                && !roll.isUndecided(seat.kernel());
     }
 
     private void callOff() {

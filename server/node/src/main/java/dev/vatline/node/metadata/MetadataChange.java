@@ -48,8 +48,16 @@ public sealed interface MetadataChange {
     /** Removes nodes from one group for good, after an override that accepted loss. It needs version 6. */
     record Expel(int group, List<String> nodes) implements MetadataChange {}
 
-    /** Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes. */
-    record Abandon(List<Integer> kernels, String region) implements MetadataChange {}
+    /**
+     * Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes.
+     *
+     * @param keepsUnsureCalls whether the calls that any abandoned kernel sent early count, even if it may have taken them back
+     */
+    record Abandon(List<Integer> kernels, String region, Optional<Boolean> keepsUnsureCalls) implements MetadataChange {
+        public Abandon(List<Integer> kernels, String region) {
+            this(kernels, region, Optional.empty());
+        }
+    }
 
     /** Says that nothing waits for these abandoned kernels any more, and that their heirs have their names. */
     record Repaired(List<Integer> kernels) implements MetadataChange {}

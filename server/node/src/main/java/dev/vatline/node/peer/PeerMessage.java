@@ -173,14 +173,22 @@ public sealed interface PeerMessage {
     /** Between a kernel and the keepers. */
     sealed interface OfAbortedBatches extends ForGroup, Occasional {}
 
-    /** From a kernel's new leader to the keepers, or from them to a kernel that has asked. */
-    record Testified(int group, AbortedBatches aborted) implements OfAbortedBatches {}
+    /**
+     * From a kernel's new leader to the keepers, or from them to a kernel that has asked.
+     *
+     * @param inReplyTo the keepers' challenge, or the term that they were asked about
+     */
+    record Testified(int group, AbortedBatches aborted, Optional<Long> inReplyTo) implements OfAbortedBatches {}
 
-    /** The keepers have saved the list of aborted batches of this term. */
-    record Witnessed(int group, long term) implements OfAbortedBatches {}
+    /**
+     * The keepers have saved the list of aborted batches of this term.
+     *
+     * @param challenge they may have lost a later list, so they want this one again from a leader that is confirmed afresh
+     */
+    record Witnessed(int group, long term, Optional<Long> challenge) implements OfAbortedBatches {}
 
-    /** Kernel {@code from} asks the keepers for an abandoned kernel's list of aborted batches. */
-    record AskAbortedBatches(int group, int from, int lost) implements OfAbortedBatches {}
+    /** Kernel {@code from} asks the keepers for an abandoned kernel's list of aborted batches, to decide those of a term. */
+    record AskAbortedBatches(int group, int from, int lost, Optional<Long> term) implements OfAbortedBatches {}
 
     /**
      * One packet between a group's replicas.

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
@@ -25,12 +26,14 @@ import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -38,7 +41,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -376,29 +378,89 @@ class RunAheadTest {
     }
 
     @Test
-    @ExpectedToFail("the map has lost its record that the batch was taken back, and the neighbour keeps it")
     void noTurnCountsTwiceIfItsKernelIsLostWithTheMapsRecord() {
-        assertOneRunCountsAfterAnOverrideOfTheMap(SimulatedNode::crash, SimulatedNode::destroy);
+        Promise<Integer> visits = loseTheMapsRecord();
+
+        assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
+        assertThatThrownBy(() -> new SimulatedSalvage(world, "east").start().run(false))
+                .hasMessageContainingAll("kernel 5", "kernel 4 had not yet saved", "--keep-unsure-calls");
+    }
+
+    @Test
+    void aNeighbourThatCannotDecideALostBatchMayBeAbandonedToo() {
+        var _ = loseTheMapsRecord();
+        world.run(Duration.ofSeconds(3));
+
+        assertThat(amend(new MetadataChange.Abandon(List.of(2), ""))).isInstanceOf(AdminReply.Refused.class);
+        assertThat(amend(new MetadataChange.Abandon(List.of(5), ""))).isEqualTo(new AdminReply.Done());
+
+        var _ = new SimulatedSalvage(world, "east").start().run(false);
+    }
+
+    @Test
+    void anOperatorMayKeepTheCallsOfABatchThatNobodyCanDecide() {
+        Promise<Integer> visits = loseTheMapsRecord();
+        world.run(Duration.ofSeconds(3));
+
+        assertThat(amend(new MetadataChange.Abandon(List.of(), "", Optional.of(true))))
+                .isEqualTo(new AdminReply.Done());
+
+        assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(5))).isTrue();
+    }
+
+    /** The sender outlives the map's loss, and its leader's word ends the map's doubt of its present term. */
+    @Test
+    void aKernelThatIsLostLongAfterTheMapsLossStopsNoNeighbour() {
+        SimulatedNode keeper = world.node("south-0");
+        keeper.crash();
+        goOnFrom(keeper, List.of(ClusterMetadata.KEEPERS, 0, 3, 6));
+        Client caller = westernClientOn(4);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        List<Station> rest = List.of(create(caller, "neighbour", 5));
+        caller.await(sender.visit(rest));
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("neighbour", Station.class));
+        world.run(Duration.ofSeconds(2));
+        List<SimulatedNode> doomed = holdersOf(4);
+        loseNextBatchOf(4);
+        var _ = sender.visit(rest);
+        world.run(Duration.ofMillis(100));
+
+        abandonKernel4(doomed);
+
+        assertThat(witness.await(neighbour.visits())).isEqualTo(2);
+    }
+
+    /** Returns a question to the neighbour that has the first of a turn's two runs. */
+    private Promise<Integer> loseTheMapsRecord() {
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        assertThat(overrideTheMapAndAbandon(SimulatedNode::crash, SimulatedNode::destroy))
+                .as("the turn has run again")
+                .isTrue();
+        return neighbour.visits();
     }
 
     private void assertOneRunCountsAfterAnOverrideOfTheMap(Consumer<SimulatedNode> toLastKeeperBetweenRuns) {
-        assertOneRunCountsAfterAnOverrideOfTheMap(toLastKeeperBetweenRuns, _ -> {});
-    }
-
-    private void assertOneRunCountsAfterAnOverrideOfTheMap(
-            Consumer<SimulatedNode> toLastKeeperBetweenRuns, Consumer<SimulatedNode> toSendersNodesAfterwards) {
         Client witness = westernClientOn(5);
         Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        boolean hasRunAgain = overrideTheMapAndAbandon(toLastKeeperBetweenRuns, _ -> {});
+
+        assertThat(witness.await(neighbour.visits()))
+                .as("the warming visit, and the turn's first run only if it had no second")
+                .isEqualTo(hasRunAgain ? 1 : 2);
+    }
+
+    /** Returns whether the turn has run again. */
+    private boolean overrideTheMapAndAbandon(
+            Consumer<SimulatedNode> toLastKeeperBetweenRuns, Consumer<SimulatedNode> toSendersNodesAfterwards) {
         SimulatedNode keeper = world.node("south-0");
         boolean hasRunAgain = runsATurnAgain(0, hostsOf(5), () -> toLastKeeperBetweenRuns.accept(keeper));
         keeper.crash();
         holdersOf(4).forEach(toSendersNodesAfterwards);
         goOnFrom(keeper, List.of(ClusterMetadata.KEEPERS, 0, 3, 6));
         abandonKernel4(holdersOf(4));
-
-        assertThat(witness.await(neighbour.visits()))
-                .as("the warming visit, and the turn's first run only if it had no second")
-                .isEqualTo(hasRunAgain ? 1 : 2);
+        return hasRunAgain;
     }
 
     /** The overridden kernel calls a batch that it has lost dead, so the neighbour undoes its own. */
@@ -595,6 +657,10 @@ class RunAheadTest {
         assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
     }
 
+    private AdminReply amend(MetadataChange change) {
+        return world.await(world.operator("east").ask(new AdminRequest.Amend(change)));
+    }
+
     private List<Host> hostsOf(int... kernels) {
         return IntStream.of(kernels)
                 .boxed()
@@ -652,7 +718,11 @@ class RunAheadTest {
     }
 
     private static Station create(Client client, int kernel) {
-        return client.await(client.create(
-                "station-" + kernel, Station.class, Blueprint.of(Stop.class).onKernel(kernel)));
+        return create(client, "station-" + kernel, kernel);
+    }
+
+    private static Station create(Client client, String name, int kernel) {
+        return client.await(
+                client.create(name, Station.class, Blueprint.of(Stop.class).onKernel(kernel)));
     }
 }

@@ -95,7 +95,7 @@ class OldFirstTokenTest implements MapLeader.Outlet {
                 60_000,
                 /* widensMap= */ true,
                 this);
-        keeper.elected(OVERRIDE_TERM, true);
+        keeper.elected(OVERRIDE_TERM, true, OVERRIDE_TERM);
         return keeper;
     }
 
