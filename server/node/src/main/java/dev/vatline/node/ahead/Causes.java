@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The undecided batches that a leader's work depends on, however indirectly. Its early packets list them. If it is then
+ * The undecided batches that a leader's work depends on, however indirectly. Its early packets list them, so that
+ * the receiver can see that a batch is final without waiting for word to pass along every path. And if the leader is
  * abandoned, and so cannot say whether a batch was final, the receiver can still learn that one of these is dead.
  */
 final class Causes {
@@ -46,6 +47,10 @@ final class Causes {
         }
     }
 
+    void addAll(List<BatchId> batches, long ownBatch) {
+        batches.forEach(batch -> add(batch, ownBatch));
+    }
+
     /** Forgets those that are final, as all causes of this leader's final batches are, and returns the rest. */
     List<BatchId> undecided(long ownFinalThrough) {
         if (causes.isEmpty()) {
@@ -53,6 +58,14 @@ final class Causes {
         }
         causes.values().removeIf(cause -> cause.ownBatch <= ownFinalThrough || fates.isFinal(cause.batch));
         return causes.values().stream().map(Cause::batch).toList();
+    }
+
+    /** Those that this leader's batch is the first to have, unless they are known to be stored. */
+    List<BatchId> newIn(long ownBatch) {
+        return causes.values().stream()
+                .filter(cause -> cause.ownBatch == ownBatch && !fates.isStored(cause.batch))
+                .map(Cause::batch)
+                .toList();
     }
 
     /** Those of a kernel's earlier terms. Busy kernels would hand them to each other for ever, unless someone asked. */

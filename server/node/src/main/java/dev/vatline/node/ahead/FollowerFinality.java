@@ -3,8 +3,6 @@ package dev.vatline.node.ahead;
 import dev.vatline.node.ahead.Briefing.Delegated;
 import dev.vatline.node.ahead.Briefing.Stored;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -16,7 +14,7 @@ final class FollowerFinality {
     private final BiConsumer<Integer, byte[]> outlet;
     private final ArrayDeque<Stored> batches = new ArrayDeque<>();
     private final ArrayDeque<Delegated> packets = new ArrayDeque<>();
-    private final Set<Integer> receivers = new LinkedHashSet<>();
+    private final Notices notices;
     private int leader;
     private long term;
 
@@ -24,6 +22,7 @@ final class FollowerFinality {
     FollowerFinality(Fates fates, BiConsumer<Integer, byte[]> outlet) {
         this.fates = fates;
         this.outlet = outlet;
+        notices = new Notices(fates);
     }
 
     /** A new leader sends again what the last one left here. */
@@ -36,7 +35,10 @@ final class FollowerFinality {
         leader = from;
         fates.decide(term, briefing.finalThrough(), Fates.OPEN);
         switch (briefing) {
-            case Stored stored -> batches.add(stored);
+            case Stored stored -> {
+                batches.add(stored);
+                notices.stored(term, stored.number(), stored.receivers());
+            }
             case Delegated delegated -> packets.add(delegated);
         }
         advance();
@@ -50,11 +52,10 @@ final class FollowerFinality {
         while (!batches.isEmpty() && isFinal(batches.element(), through)) {
             Stored batch = batches.remove();
             through = Math.max(through, batch.number());
-            receivers.addAll(batch.receivers());
+            notices.becameFinal(batch.receivers());
         }
         fates.decide(term, through, Fates.OPEN);
-        fates.announce(term, receivers);
-        receivers.clear();
+        notices.send(term);
         while (!packets.isEmpty() && packets.element().awaited() <= through) {
             outlet.accept(leader, packets.remove().packet());
         }
@@ -62,6 +63,6 @@ final class FollowerFinality {
 
     private boolean isFinal(Stored batch, long through) {
         return batch.number() <= through
-                || (batch.number() == through + 1 && batch.needs().stream().allMatch(fates::isFinal));
+                || (batch.number() == through + 1 && fates.areMet(batch.needs(), batch.causes()));
     }
 }

@@ -4,7 +4,8 @@
  * <p>A leader sends a packet to a neighbour <em>early</em>, before its batch has committed. The receiver runs it, and its
  * own batch then <em>needs</em> the sender's. A batch is <em>stored</em> once its log has committed it. It is <em>final</em>
  * once it is stored, and all that it needs and all before it are final. It is <em>dead</em> if it never will be. Only what
- * is final leaves a region or reaches a client.
+ * is final leaves a region or reaches a client. So a stored batch is also final once all its <em>causes</em> are stored, which
+ * are all that it needs, however indirectly. A replica goes by whichever it learns first.
  *
  * <p>A kernel that has run on a dead batch is dropped as at any change of leader. The next leader takes the dead batches back
  * before it opens the kernel. {@link dev.vatline.node.ahead.BatchLog} logs them so that it can.

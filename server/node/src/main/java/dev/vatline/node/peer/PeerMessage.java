@@ -164,8 +164,15 @@ public sealed interface PeerMessage {
         }
     }
 
-    /** The batches of one term of kernel {@code from} are final up to one number, and dead after another. */
-    record Notice(int group, int from, long term, long finalThrough, long lastPossible) implements ForGroup {}
+    /**
+     * The batches of one term of kernel {@code from} are final up to one number, and dead after another.
+     *
+     * @param stored batches of any kernel that are stored, encoded. It has no bytes at version 5.
+     */
+    record Notice(int group, int from, long term, long finalThrough, long lastPossible, byte[] stored)
+            implements ForGroup {
+        public static final byte[] NONE_STORED = {};
+    }
 
     /** Kernel {@code from} asks for a {@link Notice} that decides one of the group's batches. */
     record Inquiry(int group, int from, long term, long number) implements ForGroup {}
@@ -353,8 +360,12 @@ public sealed interface PeerMessage {
                 out.bytes(link.packet);
             }
             case Notice notice -> {
-                out.tag(Tags.NOTICE).number(notice.group).number(notice.from).number(notice.term);
+                out.tag(notice.stored.length == 0 ? Tags.NOTICE : Tags.NOTICE_OF_STORED);
+                out.number(notice.group).number(notice.from).number(notice.term);
                 out.number(notice.finalThrough).number(Long.MAX_VALUE - notice.lastPossible);
+                if (notice.stored.length > 0) {
+                    out.bytes(notice.stored);
+                }
             }
             case Inquiry inquiry -> {
                 out.tag(Tags.INQUIRY).number(inquiry.group).number(inquiry.from);
@@ -400,7 +411,7 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0 && packet[0] >= Tags.COMPRESSED_REPLICATION && packet[0] <= Tags.INQUIRY;
+        return packet.length > 0 && packet[0] >= Tags.COMPRESSED_REPLICATION && packet[0] <= Tags.NOTICE_OF_STORED;
     }
 
     private static PeerMessage read(Decoder in) {
@@ -412,8 +423,14 @@ public sealed interface PeerMessage {
             case 30 -> new Echo(in.flag());
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
             case Tags.LINK_PACKET -> LinkPacket.read(in);
-            case Tags.NOTICE ->
-                new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
+            case Tags.NOTICE, Tags.NOTICE_OF_STORED ->
+                new Notice(
+                        in.count(),
+                        in.count(),
+                        in.amount(),
+                        in.amount(),
+                        Long.MAX_VALUE - in.amount(),
+                        tag == Tags.NOTICE ? Notice.NONE_STORED : in.bytes());
             case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
             case Tags.COMPRESSED_REPLICATION -> Compression.read(in);
@@ -442,6 +459,7 @@ public sealed interface PeerMessage {
         private static final int EXCUSE = 67;
         private static final int NOTICE = 68;
         private static final int INQUIRY = 69;
+        private static final int NOTICE_OF_STORED = 70;
 
         private Tags() {}
     }

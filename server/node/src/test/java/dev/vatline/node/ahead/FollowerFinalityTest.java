@@ -8,11 +8,13 @@ import dev.vatline.node.metadata.Founding;
 import dev.vatline.node.metadata.Layout;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.metadata.Self;
+import dev.vatline.node.peer.PeerMessage.Notice;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,21 +32,60 @@ class FollowerFinalityTest {
                     .toList());
     private final Self self = new Self("b", metadata);
     private final List<byte[]> released = new ArrayList<>();
-    private final FollowerFinality follower =
-            new FollowerFinality(new Fates(0, self, (_, _, _, _) -> {}), (_, packet) -> released.add(packet));
+    private final Fates fates = new Fates(0, self, (_, _, _, _) -> {});
+    private final FollowerFinality follower = new FollowerFinality(fates, (_, packet) -> released.add(packet));
 
     /** The batch may have been undone by a later leader, which had nothing to tell this follower. */
     @Test
     void itLeavesTheFateOfAGoneKernelsBatchToItsLeader() {
-        follower.take(0, new Briefing.Stored(TERM, 0, 1, List.of(new BatchId(1, TERM, 5)), List.of()));
+        follower.take(
+                0, new Briefing.Stored(TERM, 0, 1, List.of(new BatchId(1, TERM, 5)), Optional.empty(), List.of()));
         follower.take(0, new Briefing.Delegated(TERM, 0, 1, PACKET));
 
         removeKernel(1);
         follower.advance();
         assertThat(released).isEmpty();
 
-        follower.take(0, new Briefing.Stored(TERM, 1, 0, List.of(), List.of()));
+        follower.take(0, new Briefing.Stored(TERM, 1, 0, List.of(), Optional.empty(), List.of()));
         assertThat(released).containsExactly(PACKET);
+    }
+
+    @Test
+    void aPacketLeavesOnceEveryCauseIsStoredThoughNoNeedIsCalledFinal() {
+        BatchId need = new BatchId(1, TERM, 5);
+        BatchId indirect = new BatchId(2, TERM, 9);
+        follower.take(0, stored(1, need, indirect));
+        follower.take(0, new Briefing.Delegated(TERM, 0, 1, PACKET));
+
+        hearStored(need, new BatchId(2, TERM, 8), new BatchId(2, TERM - 1, 9));
+        assertThat(released).isEmpty();
+
+        hearStored(indirect);
+        assertThat(released).containsExactly(PACKET);
+    }
+
+    /** The batch that it missed may have had other causes. */
+    @Test
+    void afterALostBriefingStoredCausesReleaseNothing() {
+        BatchId need = new BatchId(1, TERM, 5);
+        follower.take(0, stored(2, need));
+        follower.take(0, new Briefing.Delegated(TERM, 0, 2, PACKET));
+
+        hearStored(need);
+
+        assertThat(released).isEmpty();
+    }
+
+    /** The first cause is its need. */
+    private static Briefing stored(long number, BatchId... causes) {
+        return Briefing.decode(
+                new Briefing.Stored(TERM, 0, number, List.of(causes[0]), Optional.of(List.of(causes)), List.of())
+                        .encode());
+    }
+
+    private void hearStored(BatchId... batches) {
+        fates.take(new Notice(0, 1, TERM, 0, Fates.OPEN, Causes.encode(List.of(batches))));
+        follower.advance();
     }
 
     private void removeKernel(int kernel) {

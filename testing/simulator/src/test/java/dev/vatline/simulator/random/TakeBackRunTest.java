@@ -65,6 +65,19 @@ class TakeBackRunTest {
                 code -> code.iconst_1().ireturn());
     }
 
+    @Test
+    void aBatchThatIsFinalWithoutItsIndirectCausesIsCaught() throws ReflectiveOperationException {
+        assertCaught("dev.vatline.node.ahead.Causes", "addAll", CodeBuilder::return_);
+    }
+
+    @Test
+    void aCauseThatCountsBeforeItIsStoredIsCaught() throws ReflectiveOperationException {
+        assertCaught(
+                "dev.vatline.node.ahead.StoredBatches",
+                "has",
+                code -> code.iconst_1().ireturn());
+    }
+
     private static void assertCaught(String type, String rule, Consumer<CodeBuilder> body)
             throws ReflectiveOperationException {
         LongFunction<String> symptom = new Ablation(type, rule, body).copyOf(Symptom.class);
