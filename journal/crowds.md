@@ -84,7 +84,7 @@ This was an independent reading, by a model.
 | Looked at | Result |
 |---|---|
 | A vat's order of timers across both tables | Nothing found. `CrowdStormTest` now also raises its kernels one by one while timers are set and vats move. 60 such runs passed. |
-| Free answers | A packet's cost was shared out among the frames that it completed. So one small answer also freed the 128 KiB of an unfinished large call behind it. 2d80297a counts each chunk by itself, with a test. It was taken back, since [one seed](suspected-bugs.md#could-stop-wait-or-leak) then passed its limit of events. |
+| Free answers | A packet's cost was shared out among the frames that it completed. So one small answer also freed the 128 KiB of an unfinished large call behind it. Each chunk now counts by itself. That had to wait for the end of [drips of grants](drips-of-grants.md). |
 | A hot object's queue | Nothing found, by reading. Each queue keeps its positions in order, and the gate decides the rest. |
 | [Old skips](skipping-lost-numbers.md) | Nothing found, by reading. `Leftovers` now allows any number of them, which the design needs, and `SkipsTest` counts them exactly. |
 | `LeakAndLoopTest.case20*`, which cuts the power after each turn | Its rows grew from 268 to 588. All 320 were old skips: 40 cuts, four links, two ends. That is the design's cost, so the test now allows eight such rows for each cut, and still no other row. This change has had no second reader. |

@@ -12,7 +12,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
 | Services | Real runs with posts ended with 35 to 44 settled promises. They were taken for the nodes' own posters', but that was not checked. |
 | The random runs | Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch of runs, and not when it ran alone. It had a burst of audit copies, which has since been bounded. A seed should repeat exactly. |
-| Links | In the kernels' random run with seed 700, moves and version 6, five kernels exchange some 40,000 tiny packets in nine seconds while the wall clock stands still. The run has about 1,050 steps of programs in each build, and took 75,000 events before the work on crowds, 184,000 after it, and 248,000 with 2d80297a. Its limit is 200,000, and with no limit it comes to rest and passes. The other 142 such seeds together changed by 1%. What circulates is not known. |
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
@@ -37,3 +36,4 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | A JavaScript result is kept, and its failure is not listed, if only a field was awaited and then given up. | It is no bug. The package gives that wait an id of its own, which no disposal releases. So the wait is still open, and is given the failure. `unseen.test.js` shows that. |
 | `chaos --spread` reports no recovery when it restarts a node 6 s after a region froze. | The fault was unfair, since a frozen process's TCP still answers. 417f7be5 made that region go silent, as a destroyed one does. A run with that fault then recovered, with no violation in 60,810 calls. |
 | An overridden kernel with one replica, which others remembered, served until its next request. | It was a bug: an idle link carried nothing that could contradict it. It now [asks its peers](overrides.md#asking-the-peers). |
+| In the kernels' random run with seed 700, tiny packets circulate for seconds. | It was no livelock, but a real cost: [grants came in drips](drips-of-grants.md), each with a seal and a packet. |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.Grants;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -70,6 +71,47 @@ class GrantsTest {
 
         IntStream.range(0, PEERS)
                 .forEach(peer -> assertThat(sent[peer] - before[peer]).isBetween(500L, 1_500L));
+    }
+
+    @Test
+    void whatMemoryAllowsIsGrantedInOneGo() {
+        Grants tight = new Grants(Costs.CHUNK_BYTES, 2 << 20, () -> 0);
+        Grants.Share share = tight.open(0, () -> 0);
+        // With a link in line and no work, the budget stretches, and memory becomes the limit.
+        for (; nowMillis < 3_000; nowMillis += 100) {
+            long bytes = tight.offer(share, nowMillis);
+            tight.used(share, bytes, bytes >> 10, BACKLOG_BYTES, nowMillis);
+            tight.grant(nowMillis, _ -> {});
+
+            assertThat(tight.dueMillis(nowMillis)).isGreaterThan(nowMillis);
+        }
+        assertThat(tight.offer(share, nowMillis)).isGreaterThan((2 << 20) - Costs.CHUNK_BYTES / 8);
+    }
+
+    @Test
+    void aPeerHearsOfLeastGrantsOnlyOnceTheyAddAQuarterToWhatItHasLeft() {
+        waiting = Integer.MAX_VALUE;
+        Grants.Share share = shares.getFirst();
+        grants.used(share, FRAME_BYTES, 1, BACKLOG_BYTES, nowMillis);
+        List<Long> told = new ArrayList<>(List.of(grants.offer(share, nowMillis)));
+
+        for (; nowMillis < 900; nowMillis++) {
+            grants.grant(nowMillis, _ -> told.add(grants.offer(share, nowMillis)));
+        }
+
+        assertThat(told).hasSizeBetween(3, 5);
+    }
+
+    @Test
+    void aPeerThatHasNothingLeftHearsOfTheLeastGrant() {
+        waiting = Integer.MAX_VALUE;
+        Grants.Share share = shares.getFirst();
+        grants.used(share, grants.offer(share, nowMillis), 1, BACKLOG_BYTES, nowMillis);
+        List<Integer> told = new ArrayList<>();
+
+        grants.grant(nowMillis + 16, told::add);
+
+        assertThat(told).containsExactly(0);
     }
 
     private void run(long workPerSecond, int seconds) {

@@ -71,6 +71,10 @@ public final class Grants {
         private final int peer;
         private final LongSupplier parkedFrames;
         private long windowBytes;
+
+        /** What is left of the window that the peer was last told. */
+        private long toldBytes;
+
         private long wantedBytes;
         private long countedBytes;
         private long countedWork;
@@ -163,6 +167,7 @@ public final class Grants {
     public void used(Share share, long bytes, long frames, long wantedBytes, long nowMillis) {
         share.weight = bytes == 0 ? share.weight : Math.max(1, frames * WORK_BYTES / bytes);
         share.wantedBytes = wantedBytes;
+        share.toldBytes -= bytes;
         long targetBytes = targetBytes(share);
         long mostOwedBytes = overdraftBytes(true) + mostGrantBytes;
         setWindow(share, Math.clamp(share.windowBytes - bytes, -mostOwedBytes, targetBytes), nowMillis);
@@ -175,8 +180,9 @@ public final class Grants {
     /** What to tell a peer that it may send, in a packet that is leaving anyway. */
     public long offer(Share share, long nowMillis) {
         if (line.isEmpty()) {
-            topUp(share, freeBytes() / share.weight, nowMillis);
+            topUp(share, Math.min(freeWork() / share.weight, freeMemory()), nowMillis);
         }
+        share.toldBytes = share.windowBytes;
         return share.windowBytes;
     }
 
@@ -184,31 +190,43 @@ public final class Grants {
     public long dueMillis(long nowMillis) {
         return line.isEmpty()
                 ? Long.MAX_VALUE
-                : freeBytes() >= leastGrantBytes ? nowMillis : grantedMillis + LEAST_GRANT_MILLIS;
+                : Math.min(freeWork(), freeMemory()) >= leastGrantBytes
+                        ? nowMillis
+                        : grantedMillis + LEAST_GRANT_MILLIS;
     }
 
     /** Tops up the links that are running low, in turn, and names each peer that should hear of it. */
     public void grant(long nowMillis, IntConsumer announce) {
         lapse(nowMillis);
         reviewStretch(nowMillis);
-        long freeBytes = line.isEmpty() ? 0 : freeBytes();
-        if (nowMillis - grantedMillis >= LEAST_GRANT_MILLIS || nowMillis < grantedMillis) {
-            freeBytes = Math.max(freeBytes, leastGrantBytes);
+        if (line.isEmpty()) {
+            return;
         }
-        long fewestParked = freeBytes < leastGrantBytes ? 0 : fewestParked();
-        while (!line.isEmpty() && freeBytes >= leastGrantBytes) {
+        boolean isOwed = nowMillis - grantedMillis >= LEAST_GRANT_MILLIS || nowMillis < grantedMillis;
+        long freeWork = Math.max(freeWork(), isOwed ? leastGrantBytes : 0);
+        long freeMemory = Math.max(freeMemory(), isOwed ? leastGrantBytes : 0);
+        long fewestParked = Math.min(freeWork, freeMemory) < leastGrantBytes ? 0 : fewestParked();
+        while (!line.isEmpty() && Math.min(freeWork, freeMemory) >= leastGrantBytes) {
             Share share = nextInLine(fewestParked);
-            long bytes = Math.clamp(freeBytes / share.weight, leastGrantBytes, mostGrantBytes);
-            freeBytes -= share.weight * topUp(share, bytes, nowMillis);
+            long mostBytes = Math.clamp(Math.min(freeWork / share.weight, freeMemory), leastGrantBytes, mostGrantBytes);
+            long bytes = topUp(share, mostBytes, nowMillis);
+            freeWork -= share.weight * bytes;
+            freeMemory -= bytes;
             grantedMillis = nowMillis;
             share.isInLine = share.windowBytes < targetBytes(share);
             if (share.isInLine) {
                 line.add(share);
             }
-            if (share.windowBytes > 0) {
+            if (isNews(share)) {
                 announce.accept(share.peer);
             }
         }
+    }
+
+    /** A packet costs far more than a frame. So a grant that adds little to what the peer has left waits for other traffic. */
+    private boolean isNews(Share share) {
+        long leftBytes = Math.max(0, share.toldBytes);
+        return share.windowBytes - leftBytes > Math.min(leftBytes / 4, mostGrantBytes - 1);
     }
 
     private long fewestParked() {
@@ -236,9 +254,14 @@ public final class Grants {
         return Math.max(allowanceBytes(), 2 * Math.min(share.wantedBytes, MOST_LINK_CHUNKS * chunkBytes / 2));
     }
 
-    private long freeBytes() {
-        long freeWork = (long) (stretch * (double) budgetBytes) - waitingBytes() - countedWork;
-        return Math.min(freeWork, budgetBytes - countedBytes);
+    /** What is left of the budget, in bytes that are weighted by the work that they bring. */
+    private long freeWork() {
+        return (long) (stretch * (double) budgetBytes) - waitingBytes() - countedWork;
+    }
+
+    /** And in plain bytes. */
+    private long freeMemory() {
+        return budgetBytes - countedBytes;
     }
 
     private long waitingBytes() {
@@ -294,6 +317,7 @@ public final class Grants {
             shares.remove();
             count(share, 0);
             share.wantedBytes = 0;
+            share.toldBytes = 0;
             share.windowBytes = Math.min(share.windowBytes, allowanceBytes());
         }
     }

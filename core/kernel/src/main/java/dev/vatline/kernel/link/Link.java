@@ -150,37 +150,18 @@ final class Link {
         stuck = packet.stuck() != null
                 ? packet.stuck()
                 : stuck != null && stuck.through > outbox.passed() ? stuck : null;
-        long cost = 0;
-        long frames = 0;
-        for (Chunk chunk : packet.chunks()) {
-            cost += chunk.cost();
-            frames += chunk.endedFrames();
+        GrantUse use = new GrantUse(grants::takesFreeAnswer);
+        for (int i = 0; i < packet.chunks().size(); i++) {
+            Chunk chunk = packet.chunks().get(i);
+            use.add(chunk, i < opened.size() ? opened.get(i) : List.of());
             unreportedBytes += chunk.bytes().length;
         }
-        useGrant(cost, frames, opened, packet.wantedBytes(), nowMillis);
+        grants.used(share, use.bytes, use.frames, packet.wantedBytes(), nowMillis);
         boolean isAfterGap = packet.number() > lastHeard + 1;
         lastHeard = packet.number();
-        if (cost > 0 || packet.asks() || isAfterGap) {
+        if (!packet.chunks().isEmpty() || packet.asks() || isAfterGap) {
             oweReport(nowMillis, packet.asks() || isAfterGap);
         }
-    }
-
-    /** The answers that are free take their part off a packet's cost. */
-    private void useGrant(long cost, long frames, List<List<Envelope>> opened, long peersBytes, long nowMillis) {
-        long roughCost = 0;
-        long freeCost = 0;
-        long freeFrames = 0;
-        for (List<Envelope> envelopes : opened) {
-            for (Envelope envelope : envelopes) {
-                roughCost += envelope.roughCost();
-                if (envelope.isSmallAnswer() && grants.takesFreeAnswer()) {
-                    freeCost += envelope.roughCost();
-                    freeFrames++;
-                }
-            }
-        }
-        long usedBytes = cost - cost * freeCost / Math.max(1, roughCost);
-        grants.used(share, usedBytes, frames - freeFrames, peersBytes, nowMillis);
     }
 
     /** Stops counting on a peer that will never answer. */
