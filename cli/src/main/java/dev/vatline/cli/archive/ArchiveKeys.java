@@ -7,6 +7,7 @@ import com.google.crypto.tink.KeyTemplates;
 import com.google.crypto.tink.KeysetHandle;
 import com.google.crypto.tink.RegistryConfiguration;
 import com.google.crypto.tink.TinkJsonProtoKeysetFormat;
+import com.google.crypto.tink.config.TinkConfig;
 import com.google.crypto.tink.hybrid.HybridConfig;
 import dev.vatline.node.archive.Encryption;
 import dev.vatline.platform.Io;
@@ -17,7 +18,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 
-/** An operator's pair of keys, as Tink's keysets in JSON. Objects are encrypted by HPKE (RFC 9180). */
+/** An operator's pair of keys, as Tink's keysets in JSON. They seal the key of each of the {@link Envelopes}, by HPKE (RFC 9180). */
 public final class ArchiveKeys {
     private static final String TEMPLATE = "DHKEM_X25519_HKDF_SHA256_HKDF_SHA256_AES_256_GCM";
 
@@ -45,14 +46,14 @@ public final class ArchiveKeys {
 
     public static Encryption.Sealer sealer(Path file) {
         try {
-            HybridConfig.register();
+            TinkConfig.register();
             HybridEncrypt key = TinkJsonProtoKeysetFormat.parseKeysetWithoutSecret(
                             read(file), RegistryConfiguration.get())
                     .getPrimitive(RegistryConfiguration.get(), HybridEncrypt.class);
             return (plain, name) -> {
                 try {
-                    return key.encrypt(plain, name);
-                } catch (GeneralSecurityException e) {
+                    return Envelopes.seal(key, plain, name);
+                } catch (GeneralSecurityException | IOException e) {
                     throw new IllegalStateException("cannot encrypt to " + file + ": " + e.getMessage(), e);
                 }
             };
@@ -63,10 +64,11 @@ public final class ArchiveKeys {
 
     public static Encryption.Opener opener(Path file) {
         try {
-            HybridConfig.register();
-            return TinkJsonProtoKeysetFormat.parseKeyset(
+            TinkConfig.register();
+            HybridDecrypt key = TinkJsonProtoKeysetFormat.parseKeyset(
                             read(file), RegistryConfiguration.get(), InsecureSecretKeyAccess.get())
-                    .getPrimitive(RegistryConfiguration.get(), HybridDecrypt.class)::decrypt;
+                    .getPrimitive(RegistryConfiguration.get(), HybridDecrypt.class);
+            return (object, name) -> Envelopes.open(key, object, name);
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(file + " is not a private key from `vatline archive key`", e);
         }
