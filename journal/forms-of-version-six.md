@@ -18,6 +18,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | `Space.OLD_SKIPS` | `Gaps.addSkip` keeps every skip among the gaps at 5, as 0.5.0 does. |
 | The log's entries `TENTATIVE` and `DECISION` | `BatchLog.of`, by the map's version |
 | The amendment `Pause`, and the metadata's `paused` | The map's leader refuses it at 5. |
+| The host's tables `trials` and `installedTrials`, and its calls `releaseTrial` and `installWithTrials` | `Reception` refuses a trial at 5, and a program with none has no row and gets the old `install`. |
 | The requests `ReadLog`, `FindMark` and `Archived`, the step `PREPARE_MARKING` with its bare mark, and a node's file `archived` | `Archiver` refuses a cluster at 5. |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |
@@ -43,6 +44,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | Form | Why 0.5.0 can take it |
 |---|---|
 | New last components of `NodeReport`, `ReplicaReport`, `VersionReport`, `Reports`, `Counted`, `Continuing`, `Resting`, `Spans`, `OverrideGate`, `Accept`, `Raise` and the request `Found` | Each is an `Optional`, which `Records` skips. Where skipping would do harm, the sender refuses first: `nodes accept`, `override` and the raise. |
+| `ProgramInfo.trial` | It is null at 5, and 0.5.0 skips an unknown component that is null. |
 | `Job.lane` and `Job.traceparent` | A worker skips components that it does not know. The saved row is now a `Message`, with the three components that `Job` had. |
 | A call's number in a service, which now follows the clock, and a rest that begins in the future | They are numbers as before. |
 | The pause in an `HttpStatus` failure's details | 0.5.0 does not read them. |

@@ -1,10 +1,12 @@
 package dev.vatline.cli.programs;
 
+import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.TrialRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +55,11 @@ abstract class JarCommand extends Connected {
 
     abstract FrontDesk.Intent intent();
 
+    /** The vats that are to run the jar, or none for all. */
+    List<String> only() {
+        return List.of();
+    }
+
     DeployOptions options() {
         return DeployOptions.NONE.vouching(vouched).trusted(isTrusted);
     }
@@ -62,13 +69,24 @@ abstract class JarCommand extends Connected {
         byte[] bytes = read(jar);
         String program =
                 name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
+        if (!only().isEmpty() && reach != null) {
+            throw new IllegalArgumentException("--reach is for all of a program's vats, so it cannot go with --only");
+        }
+        FrontDesk desk = client.frontDesk();
+        var trial = new TrialRequest(only(), intent(), options(), onlyChecks);
         if (onlyChecks) {
-            await(client, client.frontDesk().check(program, bytes, intent(), Optional.of(options())));
+            Promise<?> checked = only().isEmpty()
+                    ? desk.check(program, bytes, intent(), Optional.of(options()))
+                    : desk.upgradeOnly(program, bytes, trial);
+            await(client, checked);
             print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
             return;
         }
         ProgramInfo info = await(
-                client, client.frontDesk().deployWith(program, bytes, intent(), Optional.ofNullable(reach), options()));
+                client,
+                only().isEmpty()
+                        ? desk.deployWith(program, bytes, intent(), Optional.ofNullable(reach), options())
+                        : desk.upgradeOnly(program, bytes, trial));
         print(info, ProgramsCommand.describe(info));
     }
 

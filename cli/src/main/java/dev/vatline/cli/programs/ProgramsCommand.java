@@ -18,7 +18,7 @@ public final class ProgramsCommand extends Connected {
     }
 
     static String describe(ProgramInfo program) {
-        return "%s is at version %d of %d (%.12s%s)%s%s"
+        return "%s is at version %d of %d (%.12s%s)%s%s%s"
                 .formatted(
                         program.name(),
                         program.version(),
@@ -26,6 +26,10 @@ public final class ProgramsCommand extends Connected {
                         program.digest(),
                         program.trusted() ? ", trusted" : "",
                         program.reach().isEmpty() ? "" : ", and reaches " + String.join(", ", program.reach()),
+                        program.trial()
+                                .map(trial -> "; but version %d (%.12s) runs in %s"
+                                        .formatted(trial.version(), trial.digest(), String.join(", ", trial.vats())))
+                                .orElse(""),
                         program.changing() ? "; a change has not yet reached every kernel" : "");
     }
 }

@@ -16,7 +16,11 @@ public final class RollbackCommand extends Connected {
     @Parameters(paramLabel = "PROGRAM", description = "The program's name.")
     private String program = "";
 
-    @Option(names = "--to", paramLabel = "VERSION", description = "By default, the version that ran before this one.")
+    @Option(
+            names = "--to",
+            paramLabel = "VERSION",
+            description =
+                    "By default, the version that ran before this one. After `upgrade --only`, the one that the other vats run.")
     private @Nullable Integer version;
 
     @Option(

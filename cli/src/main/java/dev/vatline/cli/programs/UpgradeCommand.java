@@ -1,6 +1,8 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.values.directory.FrontDesk;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,6 +15,18 @@ public final class UpgradeCommand extends JarCommand {
             names = "--allow-removals",
             description = "Let it remove methods, steps, classes and tables. Calls to a removed method then fail.")
     private boolean allowRemovals;
+
+    @Option(
+            names = "--only",
+            paramLabel = "VATS",
+            description = "Switch only these vats: a name, or a prefix that ends in *. Can be repeated. Later, upgrade"
+                    + " without it to switch the rest, or roll back.")
+    private List<String> only = new ArrayList<>();
+
+    @Override
+    List<String> only() {
+        return only;
+    }
 
     @Override
     FrontDesk.Intent intent() {

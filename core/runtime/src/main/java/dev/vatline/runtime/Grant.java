@@ -30,6 +30,9 @@ public record Grant(
         String holder, List<Role> roles, List<String> names, List<String> methods, Optional<List<Integer>> keyShards) {
     public static final List<String> ALL = List.of("*");
 
+    /** A regular expression for one of the patterns that {@link #matches} takes. */
+    public static final String NAME_OR_PREFIX = "[^*\\p{Cc}]{1,200}\\*?|\\*";
+
     /** Starts a name or a pattern of services that may be served. No other pattern gives that right. */
     public static final String SERVE = "serve:";
 

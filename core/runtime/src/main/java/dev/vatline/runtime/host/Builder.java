@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Builder(
         Table<String, Installation> installed,
+        Table<String, Trials> installedTrials,
         Table<String, byte[]> jars,
         Table<String, Promise<Void>> fetching,
         Loading loading,
@@ -42,16 +43,24 @@ record Builder(
             Optional<Set<String>> doubtful,
             Optional<Set<String>> judged,
             Optional<RecordHistory> records) {
+        return installWithTrials(
+                program, new Installation(current, staged, reach, doubtful, judged, records), Trials.NONE, sent);
+    }
+
+    @Override
+    public Promise<Void> installWithTrials(
+            String program, Installation installation, Trials trials, List<byte[]> sent) {
         for (byte[] jar : sent) {
             String digest = Jar.digest(jar);
             if (!jars.containsKey(digest)) {
                 jars.put(digest, jar);
             }
         }
-        if (!jars.containsKey(current)) {
+        if (!jars.containsKey(installation.current())) {
             throw new Refusals.NoSuchProgram(program);
         }
-        installed.put(program, new Installation(current, staged, reach, doubtful, judged, records));
+        installed.put(program, installation);
+        trials.saveIn(installedTrials, program);
         hosts.programs().forget(program);
         hosts.scope().add(new Act.RetryParked(program), 0);
         if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {

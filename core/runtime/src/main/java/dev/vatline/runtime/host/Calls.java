@@ -19,6 +19,7 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ProgramVersion;
+import dev.vatline.values.directory.TrialRequest;
 import dev.vatline.values.topic.Batch;
 import dev.vatline.values.topic.Story;
 import java.util.List;
@@ -117,6 +118,9 @@ interface Calls {
                 Optional<Set<String>> doubtful,
                 Optional<Set<String>> judged,
                 Optional<RecordHistory> records);
+
+        /** The same. It is sent from cluster version 6. */
+        Promise<Void> installWithTrials(String program, Installation installation, Trials trials, List<byte[]> jars);
     }
 
     interface OfAdopting {
@@ -218,6 +222,11 @@ interface Calls {
 
         /** Sends it to a kernel, now and whenever it changes. */
         Promise<Void> subscribe(String program, int kernel);
+    }
+
+    interface OfTrialReleases {
+        /** At the program's shard, from cluster version 6. */
+        Promise<ProgramInfo> releaseTrial(String program, byte[] jar, TrialRequest request);
     }
 
     interface OfRegistry {

@@ -50,6 +50,7 @@ record DirectoryJob(
                 job.vats,
                 job.services,
                 parts.of(ProgramsJob.class).installed(),
+                parts.of(ProgramsJob.class).installedTrials(),
                 RegistryJob.registry(parts),
                 KeysJob.lost(parts),
                 TopicsJob.feeder(parts),

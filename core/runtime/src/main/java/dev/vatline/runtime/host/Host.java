@@ -24,6 +24,7 @@ interface Host
                 Calls.OfShownReferences,
                 Calls.OfTickets,
                 Calls.OfReleases,
+                Calls.OfTrialReleases,
                 Calls.OfCallerSwitch,
                 Calls.OfSubscriptions,
                 Calls.OfTopicFeeder,

@@ -20,6 +20,7 @@ interface HostSteps
                 Steps.OfLoading,
                 Steps.OfSchemaHistory,
                 Steps.OfReleases,
+                Steps.OfTrialReleases,
                 Steps.OfCallerSwitch,
                 Steps.OfSubscriptions,
                 Steps.OfTopicFeeder,

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Migration;
+import dev.vatline.api.Promise;
 import dev.vatline.runtime.program.RecordHistory;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,13 @@ public record Installation(
                 hasChanged ? Optional.of(Set.of()) : Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
+    }
+
+    /** Has a kernel run this. A host of release 0.5.0 knows only the call that has no trials. */
+    Promise<Void> sendTo(Host host, String program, Trials trials, List<byte[]> jars) {
+        return trials.equals(Trials.NONE)
+                ? host.install(program, current, staged, reach, jars, doubtful, judged, records)
+                : host.installWithTrials(program, this, trials, jars);
     }
 
     boolean isJudged(String digest) {

@@ -29,6 +29,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.values.directory.Trial;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
@@ -43,12 +44,13 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
     /** A program as this kernel has it, with those of its jars that have been needed, by digest. */
-    private record Installed(Installation installation, Map<String, Version> versions) {}
+    private record Installed(Installation installation, Trials trials, Map<String, Version> versions) {}
 
     private record Version(LoadedProgram jar, OtherVersions others) {}
 
@@ -66,8 +68,8 @@ public final class KernelPrograms implements Programs, Surroundings {
     /** A copy of the host's rows, which it has this forget when it changes one. */
     private final Map<String, Installed> installed = new HashMap<>();
 
-    /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
-    private final Map<String, String> wanted = new HashMap<>();
+    /** The digests that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
+    private final Map<String, List<String>> wanted = new HashMap<>();
 
     private @Nullable AdoptedClasses adopter;
 
@@ -156,7 +158,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         return programOf(vat).isEmpty()
                 || ServiceProgram.isNamed(vat.program())
                 || installed.containsKey(programOf(vat))
-                || !cache.isLoading(wanted.computeIfAbsent(programOf(vat), _ -> startLoading(vat)));
+                || wanted.computeIfAbsent(programOf(vat), _ -> startLoading(vat)).stream()
+                        .noneMatch(cache::isLoading);
     }
 
     @Override
@@ -167,7 +170,9 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public String versionOf(Delivery vat) {
         try {
-            return isBehind(vat) ? vat.earlierVersion() : installation(vat).current();
+            return isBehind(vat)
+                    ? vat.earlierVersion()
+                    : trials(vat).digestNow(vat.vatName(), installation(vat).current());
         } catch (ProgramRefused _) {
             return "";
         }
@@ -176,7 +181,7 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public boolean isBehind(Delivery vat) {
         try {
-            return isBehind(installation(vat), vat);
+            return isBehind(installation(vat), trials(vat), vat);
         } catch (ProgramRefused _) {
             return false;
         }
@@ -243,29 +248,34 @@ public final class KernelPrograms implements Programs, Surroundings {
         wanted.remove(program);
     }
 
-    /** Returns the jar's digest. What goes wrong is left for the turn to meet and report. */
-    private String startLoading(Delivery vat) {
+    /** Returns the jars' digests. What goes wrong is left for the turn to meet and report. */
+    private List<String> startLoading(Delivery vat) {
         try {
             Installation installation = installation(vat);
-            String digest = installation.current();
-            if (installation.isJudged(digest)) {
-                cache.loadAhead(digest, () -> jar(digest, vat));
-            } else {
-                cache.checkAhead(jar(digest, vat));
+            List<String> digests = Stream.concat(
+                            Stream.of(installation.current()), trials(vat).now().map(Trial::digest).stream())
+                    .toList();
+            for (String digest : digests) {
+                if (installation.isJudged(digest)) {
+                    cache.loadAhead(digest, () -> jar(digest, vat));
+                } else {
+                    cache.checkAhead(jar(digest, vat));
+                }
             }
-            return digest;
+            return digests;
         } catch (ProgramRefused _) {
-            return "";
+            return List.of();
         }
     }
 
     private Turn runDeployed(Delivery delivery) {
         Installed program = installed(delivery);
         Installation installation = program.installation();
-        if (isBehind(installation, delivery)) {
+        Trials trials = program.trials();
+        if (isBehind(installation, trials, delivery)) {
             return runner(delivery, program, delivery.earlierVersion()).run(directories);
         }
-        TurnRunner first = runner(delivery, program, installation.current());
+        TurnRunner first = runner(delivery, program, trials.digestNow(delivery.vatName(), installation.current()));
         Turn turn = first.run(directories);
         if (first.progress() == TurnRunner.Progress.STARTED
                 || installation.staged().isEmpty()) {
@@ -273,16 +283,19 @@ public final class KernelPrograms implements Programs, Surroundings {
         }
         // A kernel that has switched may call a method that only the staged version has, which then saves in its own
         // way.
-        TurnRunner next = runner(delivery, program, installation.staged().get());
+        TurnRunner next = runner(
+                delivery,
+                program,
+                trials.digestNext(delivery.vatName(), installation.staged().get()));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
     }
 
     /** Whether a vat has come from a kernel that has switched, as this one is about to. */
-    private static boolean isBehind(Installation installation, Delivery vat) {
+    private static boolean isBehind(Installation installation, Trials trials, Delivery vat) {
         return installation.staged().isPresent()
-                && installation.staged().get().equals(vat.earlierVersion())
-                && !installation.current().equals(vat.earlierVersion());
+                && trials.digestNext(vat.vatName(), installation.staged().get()).equals(vat.earlierVersion())
+                && !trials.digestNow(vat.vatName(), installation.current()).equals(vat.earlierVersion());
     }
 
     private TurnRunner runner(Delivery delivery, Installed program, String digest) {
@@ -307,7 +320,8 @@ public final class KernelPrograms implements Programs, Surroundings {
         if (program == null) {
             Installation installation = installation(delivery);
             Version current = version(installation, installation.current(), delivery);
-            program = new Installed(installation, new HashMap<>(Map.of(installation.current(), current)));
+            program = new Installed(
+                    installation, trials(delivery), new HashMap<>(Map.of(installation.current(), current)));
             installed.put(programOf(delivery), program);
         }
         if (program.installation().staged().isEmpty()) {
@@ -364,6 +378,12 @@ public final class KernelPrograms implements Programs, Surroundings {
                     "nodes no longer run vats from their class path: run `vatline deploy --trusted --adopt JAR`");
         }
         return (Installation) hostRow("installed", programOf(delivery), delivery);
+    }
+
+    private Trials trials(Delivery delivery) {
+        return findHostRow("installedTrials", programOf(delivery), delivery) instanceof Trials found
+                ? found
+                : Trials.NONE;
     }
 
     private byte[] jar(String digest, Delivery delivery) {

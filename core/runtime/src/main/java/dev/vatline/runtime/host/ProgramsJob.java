@@ -8,6 +8,7 @@ import java.util.List;
 /** The tables and parts by which a host has the programs that its own kernel runs. */
 record ProgramsJob(
         Table<String, Installation> installed,
+        Table<String, Trials> installedTrials,
         Table<String, byte[]> jars,
         Table<String, Promise<Void>> fetching,
         Table<String, Promise<Void>> gates,
@@ -19,7 +20,7 @@ record ProgramsJob(
 
     private static Builder builder(Parts parts) {
         ProgramsJob job = parts.of(ProgramsJob.class);
-        return new Builder(job.installed, job.jars, job.fetching, loading(parts), parts.hosts);
+        return new Builder(job.installed, job.installedTrials, job.jars, job.fetching, loading(parts), parts.hosts);
     }
 
     static Loading loading(Parts parts) {

@@ -22,6 +22,7 @@ import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ProgramVersion;
 import dev.vatline.values.directory.ShownNames;
+import dev.vatline.values.directory.TrialRequest;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
@@ -365,12 +366,31 @@ record Reception(
             throw new Refusal(
                     "adopted vats reach every vat, as they did on the class path: narrow that in a second deploy");
         }
-        String detail = "sha256 " + Jar.digest(jar)
-                + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
-                + options.describe() + reach.map(names -> ", reaching " + names).orElse("");
+        String detail = describe(jar, intent, options)
+                + reach.map(names -> ", reaching " + names).orElse("");
         var released = hosts.shardOf(program).release(program, jar, intent, reach, Optional.of(options));
         return audited(
                 intent == Intent.DEPLOY ? "deploy" : "upgrade", program, detail, released, HostSteps::auditProgram);
+    }
+
+    @Override
+    public Promise<ProgramInfo> upgradeOnly(String program, byte[] jar, TrialRequest request) {
+        require(Role.DEPLOY, "deploy programs");
+        requireRightsFor(request.options());
+        requireVersionSix("upgrades of only some vats");
+        Refusals.checkName("program", program);
+        Refusals.checkPatterns(request.vats());
+        if (request.intent() == Intent.DEPLOY || request.options().adopts()) {
+            throw new Refusal("only an upgrade can be for some of a program's vats");
+        }
+        var released = hosts.shardOf(program).releaseTrial(program, jar, request);
+        String detail = describe(jar, request.intent(), request.options()) + ", only " + request.vats();
+        return request.onlyChecks() ? released : audited("upgrade", program, detail, released, HostSteps::auditProgram);
+    }
+
+    private static String describe(byte[] jar, Intent intent, DeployOptions options) {
+        return "sha256 " + Jar.digest(jar) + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
+                + options.describe();
     }
 
     @Override

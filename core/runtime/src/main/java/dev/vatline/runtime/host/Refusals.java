@@ -1,10 +1,14 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Refusal;
+import dev.vatline.runtime.Grant;
+import java.util.List;
 
 /** The directory's errors. A failure's type is the name of one of these classes. */
 final class Refusals {
     private static final int LONGEST_NAME_CHARS = 200;
+
+    private static final int MOST_PATTERNS = 100;
 
     private Refusals() {}
 
@@ -15,6 +19,18 @@ final class Refusals {
                 || name.chars().anyMatch(character -> character == '*' || Character.isISOControl(character))) {
             throw new BadName("a " + what + "'s name has from 1 to " + LONGEST_NAME_CHARS
                     + " characters, and no * or control character");
+        }
+    }
+
+    /** Each must be a vat's name, or a prefix that ends in a star. */
+    static void checkPatterns(List<String> patterns) {
+        if (patterns.isEmpty() || patterns.size() > MOST_PATTERNS) {
+            throw new BadName("give from 1 to " + MOST_PATTERNS + " names or prefixes");
+        }
+        for (String pattern : patterns) {
+            if (pattern == null || !pattern.matches(Grant.NAME_OR_PREFIX)) {
+                throw new BadName("give a vat's name, or a prefix that ends in *");
+            }
         }
     }
 

@@ -22,6 +22,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.directory.DeployOptions;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.Trial;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +47,7 @@ record Registry(
         Table<String, Set<String>> inheritedDoubts,
         Table<String, Set<String>> judgedJars,
         Table<String, RecordHistory> recordHistories,
+        Table<String, Trials> trials,
         Table<String, byte[]> jars,
         ProgramCache cache,
         SchemaHistory past,
@@ -83,6 +86,13 @@ record Registry(
         }
     }
 
+    /** What a change leads to: the version of all vats but those of the trial. */
+    record Goal(int version, Optional<Trial> trial) {
+        static Goal all(int version) {
+            return new Goal(version, Optional.empty());
+        }
+    }
+
     /**
      * How far two nodes' times may differ. A change of records waits so long before its switch and after it, so that no JSON
      * from before the change or after it is dated on the wrong side.
@@ -98,16 +108,30 @@ record Registry(
             String name, byte[] jar, Intent intent, Optional<List<String>> reach, Optional<DeployOptions> given) {
         DeployOptions options = given.orElse(DeployOptions.NONE);
         Optional<Schema> schema = check(name, jar, intent, options);
-        new CallerSwitch(hosts).requireOn(jar);
-        String digest = Jar.digest(jar);
-        noteJudged(name, Set.of(digest));
         Registration before = programs.get(name);
         // Nothing limited the reach of the class path's vats.
         List<String> first = options.adopts() ? List.of("*") : List.of();
         List<String> names = List.copyOf(
                 reach.orElse(before == null || (options.adopts() && hosts.adopter() == null) ? first : before.reach()));
+        // To deploy the running jar again changes only its reach.
+        Optional<Trial> kept = intent == Intent.DEPLOY ? trialsOf(name).now() : Optional.empty();
+        return release(name, jar, schema, names, version -> new Goal(version, kept));
+    }
+
+    /**
+     * Follows a {@link #check}, and takes its result.
+     *
+     * @param goal is given the jar's version
+     */
+    Promise<ProgramInfo> release(
+            String name, byte[] jar, Optional<Schema> schema, List<String> names, IntFunction<Goal> goal) {
+        new CallerSwitch(hosts).requireOn(jar);
+        String digest = Jar.digest(jar);
+        noteJudged(name, Set.of(digest));
+        Registration before = programs.get(name);
         if (before != null && schema.isEmpty()) {
-            return change(name, before, before.digests(), before.current(), names);
+            int version = trialOf(name, digest).map(Trial::version).orElse(before.current());
+            return change(name, before, before.digests(), goal.apply(version), names);
         }
         schemas.put(name, schema.orElseThrow());
         jars.put(digest, jar);
@@ -116,7 +140,7 @@ record Registry(
             return info(name);
         }
         List<String> digests = append(before.digests(), digest);
-        Promise<ProgramInfo> changed = change(name, before, digests, digests.size(), names);
+        Promise<ProgramInfo> changed = change(name, before, digests, goal.apply(digests.size()), names);
         var _ = versions.pruneNow(name, StoredVersions.KEPT);
         return changed;
     }
@@ -130,8 +154,8 @@ record Registry(
         return Promise.done();
     }
 
-    /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if it runs that jar. */
-    private Optional<Schema> check(String name, byte[] jar, Intent intent, DeployOptions options) {
+    /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if some vats run that jar. */
+    Optional<Schema> check(String name, byte[] jar, Intent intent, DeployOptions options) {
         String digest = Jar.digest(jar);
         Vouches vouches = new Vouches(options.vouched());
         if (intent == Intent.DEPLOY && programs.get(name) == null) {
@@ -146,6 +170,8 @@ record Registry(
             return Optional.empty();
         } else if (intent == Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
+        } else if (trialOf(name, digest).isPresent()) {
+            return Optional.empty();
         }
         Schema saved = past.saved(name);
         if (!saved.isComplete()) {
@@ -177,6 +203,19 @@ record Registry(
         return Optional.of(new ComponentHistory(saved).continuedIn(upgrade.merged(), digest));
     }
 
+    private Trials trialsOf(String name) {
+        return trials.getOrDefault(name, Trials.NONE);
+    }
+
+    private Optional<Trial> trialOf(String name, String digest) {
+        return trialsOf(name).now().filter(trial -> trial.digest().equals(digest));
+    }
+
+    /** A plain rollback ends a trial, and leaves the other vats as they are. */
+    private int wayBack(String name, Registration at) {
+        return trialsOf(name).now().isPresent() ? at.current() : at.previous();
+    }
+
     /** The jars that {@link #releaseNow} would compare if it ran now. */
     List<byte[]> jarsOfRelease(String name, byte[] jar) {
         Registration at = programs.get(name);
@@ -194,7 +233,7 @@ record Registry(
 
     boolean wouldRevertToTrusted(String name, Optional<Integer> version) {
         Registration at = programs.get(name);
-        int target = at == null ? 0 : version.orElse(at.previous());
+        int target = at == null ? 0 : version.orElse(wayBack(name, at));
         return at != null && at.has(target) && Jar.isTrusted(at.digest(target));
     }
 
@@ -204,7 +243,7 @@ record Registry(
         if (at == null) {
             return List.of();
         }
-        int target = version.orElse(at.previous());
+        int target = version.orElse(wayBack(name, at));
         return IntStream.of(at.current(), target)
                 .distinct()
                 .filter(each -> versions.has(name, each))
@@ -219,7 +258,7 @@ record Registry(
 
     Promise<ProgramInfo> revert(String name, Optional<Integer> version, boolean mayPark) {
         Registration before = settled(name);
-        int target = version.orElse(before.previous());
+        int target = version.orElse(wayBack(name, before));
         if (!before.has(target)) {
             throw new Refusals.UpgradeRefused(name + " has no "
                     + version.map(number -> "version " + number).orElse("earlier version"));
@@ -245,7 +284,7 @@ record Registry(
         if (target != before.current()) {
             requireSameRecords(name, target, past.stored(digest), mayPark);
         }
-        return change(name, before, before.digests(), target, before.reach());
+        return change(name, before, before.digests(), Goal.all(target), before.reach());
     }
 
     private void requireSameRecords(String name, int target, Schema earlier, boolean mayPark) {
@@ -286,6 +325,7 @@ record Registry(
         if (failure.isPresent()) {
             // A kernel lacks the new version, so none may switch to it, or run it for calls that the old cannot read.
             programs.put(name, at.withVersions(at.current(), at.previous(), 0, true));
+            trialsOf(name).unstaged().saveIn(trials, name);
             return hosts.after(pushToAll(name, at, false))
                     .unstaged(name, failure.get().getMessage());
         }
@@ -316,6 +356,7 @@ record Registry(
         }
         int previous = at.staged() == at.current() ? at.previous() : at.current();
         programs.put(name, at.withVersions(at.staged(), previous, 0, true));
+        trialsOf(name).switched().saveIn(trials, name);
         return pushToAll(name, at, false);
     }
 
@@ -452,10 +493,12 @@ record Registry(
     }
 
     private Promise<ProgramInfo> change(
-            String name, Registration before, List<String> digests, int target, List<String> reach) {
+            String name, Registration before, List<String> digests, Goal goal, List<String> reach) {
+        trialsOf(name).staging(goal.trial()).saveIn(trials, name);
         programs.put(
                 name,
-                new Registration(digests, before.current(), before.previous(), target, true, before.kernels(), reach));
+                new Registration(
+                        digests, before.current(), before.previous(), goal.version(), true, before.kernels(), reach));
         List<Promise<Void>> pushes = pushToAll(name, before, true);
         return hosts.after(pushes).staged(name, pushes);
     }
@@ -472,13 +515,17 @@ record Registry(
         String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
         Optional<Set<String>> doubtful = doubtful(name, at);
-        Optional<Set<String>> judged = Optional.of(Stream.concat(Stream.of(current), staged.stream())
+        Trials tried = trialsOf(name);
+        Optional<Set<String>> judged = Optional.of(Stream.of(Stream.of(current), staged.stream(), tried.digests())
+                .flatMap(digests -> digests)
                 .filter(digest -> isJudged(name, digest))
                 .collect(Collectors.toCollection(TreeSet::new)));
         Optional<RecordHistory> records = Optional.ofNullable(recordHistories.get(name));
         Host host = hosts.at(kernel);
+        var unstaged = new Installation(current, Optional.empty(), at.reach(), doubtful, judged, records);
+        var whole = new Installation(current, staged, at.reach(), doubtful, judged, records);
         if (!withJars) {
-            return host.install(name, current, staged, at.reach(), List.of(), doubtful, judged, records);
+            return whole.sendTo(host, name, tried, List.of());
         }
         List<Promise<Void>> sent = new ArrayList<>();
         // A kernel keeps the history for this shard's heir.
@@ -488,10 +535,10 @@ record Registry(
             sent.add(host.keepHistory(name, past.saved(name)));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
-        sent.add(host.install(
-                name, current, Optional.empty(), at.reach(), List.of(past.jar(current)), doubtful, judged, records));
-        staged.ifPresent(digest -> sent.add(
-                host.install(name, current, staged, at.reach(), List.of(past.jar(digest)), doubtful, judged, records)));
+        Stream.concat(Stream.of(current), tried.unstaged().digests().distinct())
+                .forEach(digest -> sent.add(unstaged.sendTo(host, name, tried.unstaged(), List.of(past.jar(digest)))));
+        staged.map(digest -> tried.next().map(Trial::digest).orElse(digest))
+                .ifPresent(digest -> sent.add(whole.sendTo(host, name, tried, List.of(past.jar(digest)))));
         return sent.size() == 1 ? sent.getFirst() : hosts.after(sent).allKept(sent);
     }
 
@@ -523,7 +570,7 @@ record Registry(
         return Stream.concat(some.stream(), others.stream()).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private Promise<ProgramInfo> info(String name) {
+    Promise<ProgramInfo> info(String name) {
         Registration at = versions.registration(name);
         return Promise.of(new ProgramInfo(
                 name,
@@ -533,7 +580,8 @@ record Registry(
                 Jar.isTrusted(at.digest(at.current())),
                 (int) liveKernels(at).count(),
                 at.changing(),
-                at.reach()));
+                at.reach(),
+                trialsOf(name).now()));
     }
 
     private Registration settled(String name) {

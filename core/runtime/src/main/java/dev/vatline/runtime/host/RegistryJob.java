@@ -14,10 +14,13 @@ record RegistryJob(
         Table<String, Set<String>> inheritedDoubts,
         Table<String, Set<String>> judgedJars,
         Table<String, RecordHistory> recordHistories,
+        Table<String, Trials> trials,
         Table<String, Set<Integer>> droppedVersions) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Registry.class, RegistryJob::registry),
             new Parts.Maker<>(Releases.class, RegistryJob::releases),
+            new Parts.Maker<>(
+                    TrialReleases.class, parts -> new TrialReleases(registry(parts), releases(parts), parts.hosts)),
             new Parts.Maker<>(CallerSwitch.class, parts -> new CallerSwitch(parts.hosts)),
             new Parts.Maker<>(SchemaHistory.class, RegistryJob::past),
             new Parts.Maker<>(StoredVersions.class, RegistryJob::versions));
@@ -31,6 +34,7 @@ record RegistryJob(
                 job.inheritedDoubts,
                 job.judgedJars,
                 job.recordHistories,
+                job.trials,
                 parts.of(ProgramsJob.class).jars(),
                 parts.hosts.programs().cache(),
                 past(parts),
@@ -51,6 +55,12 @@ record RegistryJob(
     private static StoredVersions versions(Parts parts) {
         RegistryJob job = parts.of(RegistryJob.class);
         return new StoredVersions(
-                job.programs, job.droppedVersions, parts.of(ProgramsJob.class).installed(), past(parts), parts.hosts);
+                job.programs,
+                job.droppedVersions,
+                job.trials,
+                parts.of(ProgramsJob.class).installed(),
+                parts.of(ProgramsJob.class).installedTrials(),
+                past(parts),
+                parts.hosts);
     }
 }

@@ -93,7 +93,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
                 program, () -> registry.subscribeNow(program, kernel), steps -> steps.subscribeNow(program, kernel));
     }
 
-    private byte[] toStore(String program, byte[] jar, DeployOptions options) {
+    byte[] toStore(String program, byte[] jar, DeployOptions options) {
         if (options.adopts()) {
             adopting.requireNoRival(program);
         }
@@ -101,7 +101,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
     }
 
     /** Saves a step that runs once a jar can be checked. */
-    private <T> T whenReady(String program, byte[] jar, List<Promise<Void>> others, Function<HostSteps, T> step) {
+    <T> T whenReady(String program, byte[] jar, List<Promise<Void>> others, Function<HostSteps, T> step) {
         loading.cache().checkAhead(jar);
         return loading.whenLoaded(
                 program,

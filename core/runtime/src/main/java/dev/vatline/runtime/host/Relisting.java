@@ -28,6 +28,7 @@ record Relisting(
         Table<String, Shard.Listing> vats,
         Table<String, Boolean> services,
         Table<String, Installation> installed,
+        Table<String, Trials> installedTrials,
         Registry registry,
         LostKeys lostKeys,
         TopicFeeder topics,
@@ -68,7 +69,7 @@ record Relisting(
         for (Table.Row<String, Installation> program :
                 installed.read(installed.all(), MOST_PROGRAMS).rows()) {
             int heir = heirs.get(hosts.shardNumber(program.key()));
-            if (heir >= 0 && program.value().staged().isPresent()) {
+            if (heir >= 0 && (program.value().staged().isPresent() || installedTrials.containsKey(program.key()))) {
                 fetches.add(hosts.at(heir).subscribe(program.key(), hosts.ownKernel()));
             }
         }
@@ -94,6 +95,10 @@ record Relisting(
             int heir = heirs.get(hosts.shardNumber(program.key()));
             if (heir >= 0) {
                 parts.add(self.relistProgram(program.key(), heir));
+            }
+            if (heir >= 0 && installedTrials.containsKey(program.key())) {
+                parts.add(Promise.of(
+                        List.of("an upgrade of only some vats of " + program.key() + " has ended: repeat it")));
             }
         }
         return join(parts);

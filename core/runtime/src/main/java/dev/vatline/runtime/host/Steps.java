@@ -12,6 +12,7 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.TrialRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,6 +158,10 @@ interface Steps {
         Promise<ProgramInfo> revertToIsolatedNow(String program, Optional<Integer> version);
 
         Promise<ProgramInfo> revertParkingNow(String program, Optional<Integer> version, boolean mayBeTrusted);
+    }
+
+    interface OfTrialReleases {
+        Promise<ProgramInfo> releaseTrialNow(String program, byte[] jar, TrialRequest request);
     }
 
     interface OfRegistry {

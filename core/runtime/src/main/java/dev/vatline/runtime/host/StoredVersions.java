@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 record StoredVersions(
         Table<String, Registration> programs,
         Table<String, Set<Integer>> dropped,
+        Table<String, Trials> trials,
         Table<String, Installation> installed,
+        Table<String, Trials> installedTrials,
         SchemaHistory past,
         Hosts hosts)
         implements Calls.OfStoredVersions, Steps.OfStoredVersions {
@@ -52,7 +54,10 @@ record StoredVersions(
         }
         Set<Integer> gone = new TreeSet<>(droppedOf(program));
         for (ProgramVersion old : stored(program, at)) {
-            boolean isInUse = old.running() || old.previous() || old.version() == at.staged();
+            boolean isInUse = old.running()
+                    || old.previous()
+                    || old.version() == at.staged()
+                    || trials.getOrDefault(program, Trials.NONE).digests().anyMatch(old.digest()::equals);
             if (!isInUse && old.version() <= at.digests().size() - keep) {
                 gone.add(old.version());
                 hosts.at(hosts.ownKernel()).dropEverywhere(program, old.digest());
@@ -78,6 +83,7 @@ record StoredVersions(
         boolean isNeeded = anyRow(
                         installed,
                         (_, it) -> it.current().equals(digest) || it.staged().equals(Optional.of(digest)))
+                || anyRow(installedTrials, (_, it) -> it.digests().anyMatch(digest::equals))
                 || anyRow(
                         programs,
                         (name, at) -> at.digests().contains(digest)

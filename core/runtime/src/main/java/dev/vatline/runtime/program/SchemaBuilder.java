@@ -11,11 +11,14 @@ import dev.vatline.values.ItemsShape;
 import dev.vatline.values.MapShape;
 import dev.vatline.values.Migrator;
 import dev.vatline.values.RecordShape;
+import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.SealedShape;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
+import dev.vatline.values.ValueException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -109,6 +112,27 @@ final class SchemaBuilder {
         if (type.steps() != null) {
             addMethods(Role.STEP, name, type.steps());
         }
+    }
+
+    /** Lists as methods the constructors that a message could call, and returns their paths. No stored schema has them. */
+    List<String> addConstructors(ObjectType type) {
+        List<String> paths = new ArrayList<>();
+        for (Constructor<?> constructor : type.type().getDeclaredConstructors()) {
+            try {
+                List<Shape> parameters = RemoteMethod.of(constructor).parameters();
+                String path = parameters.stream()
+                        .map(SchemaBuilder::savedType)
+                        .collect(Collectors.joining(", ", type.savedName() + "(", ")"));
+                add(path, Role.METHOD, type.savedName(), "constructor");
+                for (int i = 0; i < parameters.size(); i++) {
+                    addShape(path + " argument " + (i + 1), Role.ARGUMENT, path, parameters.get(i));
+                }
+                paths.add(path);
+            } catch (ValueException _) {
+                // It takes something that no message can hold.
+            }
+        }
+        return paths;
     }
 
     /** Whether an object that was saved without a field or a table could not be given its first value. */

@@ -163,6 +163,12 @@ public interface FrontDesk extends Remote {
     Promise<ProgramInfo> deployWith(
             String program, byte[] jar, Intent intent, Optional<List<String>> reach, DeployOptions options);
 
+    /**
+     * Upgrades only some of a program's vats, if the two versions can read each other's messages. To deploy that jar then upgrades the
+     * rest, and a rollback takes these back. It needs cluster version 6.
+     */
+    Promise<ProgramInfo> upgradeOnly(String program, byte[] jar, TrialRequest request);
+
     /** Fails as {@link #deployWith} would, and changes nothing. */
     Promise<Void> check(String program, byte[] jar, Intent intent, Optional<DeployOptions> options);
 

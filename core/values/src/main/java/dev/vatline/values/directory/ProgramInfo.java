@@ -1,6 +1,7 @@
 package dev.vatline.values.directory;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A deployed program.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param kernels how many kernels have it
  * @param changing whether an upgrade or a rollback is under way
  * @param reach the names of other programs' vats that its vats may use
+ * @param trial the version that some vats run in place of {@code version}
  */
 public record ProgramInfo(
         String name,
@@ -21,4 +23,5 @@ public record ProgramInfo(
         boolean trusted,
         int kernels,
         boolean changing,
-        List<String> reach) {}
+        List<String> reach,
+        Optional<Trial> trial) {}

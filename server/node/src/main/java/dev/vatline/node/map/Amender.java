@@ -16,6 +16,7 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.platform.wire.Retiree;
+import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +31,6 @@ final class Amender {
     private static final int MAX_QUOTAS = 1000;
     private static final int MAX_PAUSES = 100;
     private static final int MAX_CALLERS = 100;
-    private static final String NAME_OR_PREFIX = "[^*\\p{Cc}]{1,200}\\*?|\\*";
 
     /** Says why an amendment would be unsafe, or makes no sense. */
     static final class Objection extends Exception {
@@ -368,7 +368,7 @@ final class Amender {
     private void carry(MetadataChange.Callers callers) throws Objection {
         requireVersionSix(draft);
         if (callers.holders().size() > MAX_CALLERS
-                || !callers.holders().stream().allMatch(holder -> holder.matches(NAME_OR_PREFIX))) {
+                || !callers.holders().stream().allMatch(holder -> holder.matches(Grant.NAME_OR_PREFIX))) {
             throw new Objection("give up to %d holders' names, or prefixes that end in *".formatted(MAX_CALLERS));
         } else if (draft.callers.isEmpty() || !callers.isOnlyIfNone()) {
             draft.callers = callers.holders();
@@ -392,7 +392,7 @@ final class Amender {
     private void pause(MetadataChange.Pause pause) throws Objection {
         if (draft.clusterVersion < Versions.V6) {
             throw new Objection("this needs cluster version 6: see `vatline cluster-version`");
-        } else if (!pause.vats().matches(NAME_OR_PREFIX)) {
+        } else if (!pause.vats().matches(Grant.NAME_OR_PREFIX)) {
             throw new Objection("a pause is for a vat's name, or for a prefix that ends in *");
         } else if (!pause.isPaused()) {
             draft.paused.remove(pause.vats());
@@ -405,7 +405,7 @@ final class Amender {
     }
 
     private void limit(Quota quota) throws Objection {
-        if (!quota.vats().matches(NAME_OR_PREFIX)) {
+        if (!quota.vats().matches(Grant.NAME_OR_PREFIX)) {
             throw new Objection("a quota is for a vat's name, or for a prefix that ends in *");
         }
         draft.quotas.removeIf(old -> old.vats().equals(quota.vats()));

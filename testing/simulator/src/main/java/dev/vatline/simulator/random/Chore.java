@@ -50,5 +50,7 @@ public enum Chore {
     /** Takes the backup of {@link #BACK_UP} from an archive, whose store fails now and then. */
     ARCHIVE,
     /** Pauses some of the programs' vats, and resumes them after a while. */
-    PAUSE
+    PAUSE,
+    /** Runs {@link VersionTraffic} beside the programs. */
+    UPGRADE
 }

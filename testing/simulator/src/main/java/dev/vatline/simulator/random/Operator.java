@@ -77,6 +77,7 @@ final class Operator {
     private @Nullable ServiceTraffic traffic;
     private @Nullable KeyedPosts posts;
     private @Nullable EventTraffic events;
+    private @Nullable VersionTraffic versions;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -112,6 +113,7 @@ final class Operator {
         traffic = has(Chore.CALL_SERVICE) ? new ServiceTraffic(world, setting, this::configure) : null;
         posts = has(Chore.POST_WITH_KEYS) ? new KeyedPosts(world, setting, this::configure) : null;
         events = has(Chore.EMIT) ? new EventTraffic(world, setting, this::configure) : null;
+        versions = has(Chore.UPGRADE) ? new VersionTraffic(world, setting, this::configure, this::amend) : null;
         if (has(Chore.REVOKE)) {
             world.await(
                     amend(new MetadataChange.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
@@ -146,6 +148,7 @@ final class Operator {
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
         Optional.ofNullable(events).ifPresent(EventTraffic::start);
+        Optional.ofNullable(versions).ifPresent(VersionTraffic::start);
         if (setting.retiresKernels()) {
             retiring = new RetiringOperator(world, admin());
             retiring.start(setting, safeKernel);
@@ -240,6 +243,7 @@ final class Operator {
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
         Optional.ofNullable(events).ifPresent(EventTraffic::finish);
+        Optional.ofNullable(versions).ifPresent(VersionTraffic::finish);
         awaitHealth();
         if (setting.finalReplicas() > setting.replicas()) {
             awaitGrowth();

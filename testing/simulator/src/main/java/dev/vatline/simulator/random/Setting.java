@@ -98,6 +98,7 @@ public record Setting(
                 Chore.ABANDON,
                 Chore.ARCHIVE,
                 Chore.PAUSE,
+                Chore.UPGRADE,
                 Chore.GO_ON,
                 Chore.GATHER,
                 Chore.DISTURB_CLOCKS,
@@ -241,6 +242,11 @@ public record Setting(
     /** This run, with topics beside its programs, unless their checker could not judge it. */
     public Setting withEvents() {
         return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.EMIT);
+    }
+
+    /** This run, with a program beside its own that is upgraded in stages, unless its checker could not judge it. */
+    public Setting withVersions() {
+        return withEvents().equals(this) ? this : withChore(Chore.UPGRADE);
     }
 
     /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */

@@ -1,0 +1,148 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.random.VersionLedger.Stage;
+import dev.vatline.simulator.versioned.Teller;
+import dev.vatline.simulator.versioned.TellerJars;
+import dev.vatline.values.directory.DeployOptions;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.values.directory.Move;
+import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.TrialRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** A program is upgraded for some vats, for others, for all, and back, while its vats call each other, move and are paused. */
+final class VersionTraffic {
+    private static final List<String> VATS = List.of("teller/a1", "teller/a2", "teller/b1", "teller/b2");
+    private static final List<String> PREFIXES = List.of("teller/a", "teller/a1", "teller/b", "teller/");
+    private static final int MOST_ACTS = 150;
+    private static final int MOST_VERSIONS = 3;
+    private static final Duration PATIENCE = Duration.ofMinutes(30);
+
+    private final World world;
+    private final SplittableRandom dice;
+    private final List<Integer> kernels;
+    private final Client client;
+    private final List<Teller> vats;
+    private final Function<MetadataChange, CompletableFuture<Void>> amend;
+    private final VersionLedger ledger = new VersionLedger();
+    private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
+    private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
+    private boolean isFinishing;
+
+    VersionTraffic(
+            World world,
+            Setting setting,
+            UnaryOperator<ClientOptions> options,
+            Function<MetadataChange, CompletableFuture<Void>> amend) {
+        this.world = world;
+        this.amend = amend;
+        dice = new SplittableRandom(setting.seed() * 101);
+        kernels = world.kernelIds();
+        client = world.clientProcess("upgrading", "east", options).client();
+        client.await(deploy(1, Intent.DEPLOY));
+        vats = VATS.stream()
+                .map(name -> client.await(client.create(name, Teller.class, TellerJars.TELLER)))
+                .toList();
+    }
+
+    void start() {
+        actSoon(0);
+    }
+
+    /** Comes once the world has healed, and leaves no vat or client behind. */
+    void finish() {
+        isFinishing = true;
+        awaitAll();
+        vats.forEach(vat -> tour(vat, vat));
+        awaitAll();
+        Optional<String> violation = ledger.violation();
+        if (violation.isPresent()) {
+            throw world.failure("a vat ran the wrong version: " + violation.get());
+        }
+        VATS.forEach(vat -> client.await(client.end(vat), PATIENCE));
+        client.close();
+    }
+
+    private void awaitAll() {
+        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
+            throw world.failure("a call or a change of version has no answer");
+        }
+        unfinished.forEach(world::await);
+    }
+
+    private void actSoon(int done) {
+        world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(100)), () -> {
+            if (!isFinishing && done < MOST_ACTS) {
+                act();
+                actSoon(done + 1);
+            }
+        });
+    }
+
+    private void act() {
+        int choice = dice.nextInt(20);
+        if (choice < 4 && change.isDone()) {
+            change = client.future(nextChange()).thenRun(ledger::returned);
+            unfinished.add(change);
+        } else if (choice == 4 && pause.isDone()) {
+            String paused = anyOf(PREFIXES) + "*";
+            pause = amend.apply(new MetadataChange.Pause(paused, true))
+                    .thenCompose(_ -> amend.apply(new MetadataChange.Pause(paused, false)));
+            unfinished.add(pause);
+        } else if (choice > 14) {
+            // Another checker judges whether a move may fail.
+            Move move = Move.to(anyOf(VATS), anyOf(kernels), Move.Authority.FORCED);
+            unfinished.add(client.future(client.frontDesk().move(move)).handle((_, _) -> move));
+        } else {
+            tour(anyOf(vats), anyOf(vats));
+        }
+    }
+
+    private Promise<ProgramInfo> nextChange() {
+        Stage now = ledger.newest();
+        int choice = dice.nextInt(4);
+        if (now.isTrial() && choice == 0) {
+            ledger.began(Stage.all(now.version()));
+            return client.frontDesk().rollBack(TellerJars.PROGRAM, Optional.empty());
+        }
+        int other = 1 + (now.version() + dice.nextInt(MOST_VERSIONS - 1)) % MOST_VERSIONS;
+        if (now.isTrial() && choice == 1) {
+            ledger.began(Stage.all(other));
+            return deploy(other, Intent.UPGRADE);
+        }
+        String prefix = anyOf(PREFIXES);
+        ledger.began(new Stage(now.version(), prefix, other));
+        return client.frontDesk()
+                .upgradeOnly(
+                        TellerJars.PROGRAM,
+                        TellerJars.of(other),
+                        new TrialRequest(List.of(prefix + "*"), Intent.UPGRADE, DeployOptions.NONE, false));
+    }
+
+    private Promise<ProgramInfo> deploy(int version, Intent intent) {
+        return client.frontDesk().deploy(TellerJars.PROGRAM, TellerJars.of(version), intent, Optional.empty());
+    }
+
+    private void tour(Teller first, Teller second) {
+        int reached = ledger.reached();
+        unfinished.add(client.future(first.tour(second))
+                .thenAccept(visits -> visits.forEach(visit -> ledger.saw(visit, reached))));
+    }
+
+    private <T> T anyOf(List<T> choices) {
+        return choices.get(dice.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,29 @@
+package dev.vatline.simulator.versioned;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import java.util.List;
+
+final class TellerVat extends Durable<TellerSteps> implements Teller, TellerSteps {
+    /** {@link TellerJars} writes each version's number over this. */
+    static final String VERSION = "+00000000";
+
+    private long visits;
+
+    @Override
+    public Promise<List<Visit>> tour(Teller next) {
+        Visit first = visit().get();
+        Promise<Visit> second = next.visit();
+        return after(second).finish(first, second);
+    }
+
+    @Override
+    public Promise<Visit> visit() {
+        return Promise.of(new Visit(vatName(), ++visits, Integer.parseInt(VERSION)));
+    }
+
+    @Override
+    public Promise<List<Visit>> finish(Visit first, Promise<Visit> second) {
+        return Promise.of(List.of(first, second.get(), visit().get()));
+    }
+}
