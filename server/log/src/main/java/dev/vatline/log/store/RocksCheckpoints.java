@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.platform.FileHandles;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
@@ -22,11 +23,19 @@ import org.rocksdb.Options;
  * until it is needed.
  */
 public final class RocksCheckpoints implements Checkpoints {
-    private static final long CACHE_BYTES = 64 << 20;
+    /** The heap's size is how an operator says how large a node is. The cache is outside it, and fills only as rows are read. */
+    private static final long CACHE_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    /** For each database. A read of a table that is not open costs as much as ten others. */
+    private static final int OPEN_TABLES = Math.clamp(FileHandles.LIMIT / 16, 512, 16_384);
+
     private static final int READ_BYTES = 256 << 10;
 
     /** Compaction is by levels of small tables, so that it needs little room however many rows there are. See journal/checkpoints.md. */
     private static final long TABLE_BYTES = 4 << 20;
+
+    /** Each deeper level has ten times the rows, in tables that are this many times as large. See journal/cold-reads.md. */
+    private static final int TABLE_GROWTH = 4;
 
     /** Each write spans nearly all keys, so all of the first level is written again every few checkpoints. */
     private static final long FIRST_LEVEL_BYTES = 16 << 20;
@@ -101,12 +110,13 @@ public final class RocksCheckpoints implements Checkpoints {
                 .setCompactionStyle(CompactionStyle.LEVEL)
                 .setLevel0FileNumCompactionTrigger(8)
                 .setTargetFileSizeBase(TABLE_BYTES)
+                .setTargetFileSizeMultiplier(TABLE_GROWTH)
                 .setMaxCompactionBytes(8 * TABLE_BYTES)
                 .setMaxBytesForLevelBase(FIRST_LEVEL_BYTES)
                 .setWriteBufferSize(1 << 20)
                 .setBytesPerSync(1 << 20)
                 .setMaxBackgroundJobs(4)
-                .setMaxOpenFiles(512)
+                .setMaxOpenFiles(OPEN_TABLES)
                 .setMaxFileOpeningThreads(1)
                 .setAllowFAllocate(false)
                 .setMaxManifestFileSize(4 << 20)
