@@ -62,6 +62,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Commit cost](commit-cost.md) | Packets, syncs and wake-ups, with three choices built both ways |
 | [Unbatched hop](unbatched-hop.md) | What a chain spends over its floor, and a cache that held the compiler back |
 | [Checkpoints](checkpoints.md) | The overlay, and RocksDB under it |
+| [Cold reads](cold-reads.md) | Only the vat that needs a row waits for the disk, and scouts find many rows at once |
 | [RocksDB's memory](rocksdb-memory.md) | Why a cache did not bound it, and large rows in pieces |
 | [Resident rows](resident-rows.md) | Keeping waiting promises out of RocksDB, logging patches, and choosing the collector |
 | [Packed pages](packed-pages.md) | Making resident rows a third of their size, and why one saturated kernel is still slower |

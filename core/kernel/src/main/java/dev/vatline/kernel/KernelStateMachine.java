@@ -191,6 +191,7 @@ final class KernelStateMachine implements Kernel {
     public boolean work(int budget) {
         long startNanos = pressure.nanos();
         hosting.timeWaits.wakeAnswered();
+        hosting.diskWaits.wakeFetched();
         ringAlarms();
         lastTasks = 0;
         long lastFetch = store.fetches() + WORK_FETCHES;
@@ -268,6 +269,7 @@ final class KernelStateMachine implements Kernel {
         pressure = source;
         protocol.heapClaims.pressure = source;
         hosting.timeWaits.witness = source.timeWitness();
+        hosting.diskWaits.heed(source);
         workSinceNanos = source.nanos();
     }
 

@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import dev.vatline.base.RowFetcher;
+
 /** What a kernel cannot see for itself: the time that its work takes, and how fast its disk and its clients are. */
 public interface Pressure {
     Pressure NONE = new Pressure() {};
@@ -11,6 +13,11 @@ public interface Pressure {
 
     default TimeWitness timeWitness() {
         return TimeWitness.NONE;
+    }
+
+    /** {@link Kernel#work} must follow the end of each of its fetches. */
+    default RowFetcher rowFetcher() {
+        return RowFetcher.NONE;
     }
 
     /** Whether the present {@link Kernel#work} has gone on for long enough. */

@@ -69,6 +69,15 @@ class RandomRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileVatsWaitForTheDisk() {
+        LongStream.range(0, SEEDS / 4)
+                .parallel()
+                .mapToObj(seed -> Plan.of(seed).withSlowDisk())
+                .forEach(plan ->
+                        passed(plan, plan.seed() % 2 == 0 ? RandomRun.atNewestVersion(plan) : RandomRun.of(plan, 2)));
+    }
+
+    @Test
     void anUndoneCallDoesNotKeepThePlaceThatKeepsIt() {
         passed(Plan.of(1417), RandomRun.atNewestVersion(Plan.of(1417)));
     }

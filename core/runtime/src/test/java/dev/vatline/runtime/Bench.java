@@ -40,6 +40,7 @@ public final class Bench implements Delivery {
     private long serial = Names.FIRST_SERIAL;
     private long nowMillis = NOW_MILLIS;
     public long pardonedMillis;
+    public boolean isScout;
     private long object;
     private Value message = Value.EMPTY;
     private boolean continuation;
@@ -118,6 +119,11 @@ public final class Bench implements Delivery {
 
     public Turn resume(Act.Await step) {
         return run(step.object(), step.message(), true);
+    }
+
+    @Override
+    public boolean isScout() {
+        return isScout;
     }
 
     public Promise<Object> reference(long name) {

@@ -1,5 +1,6 @@
 package dev.vatline.log;
 
+import dev.vatline.base.RowFetcher;
 import dev.vatline.base.Rows;
 import dev.vatline.log.store.View;
 import java.util.List;
@@ -11,6 +12,10 @@ import java.util.List;
 public interface Leadership {
     /** The committed state, under every write of this leadership. */
     Rows rows();
+
+    default RowFetcher fetcher() {
+        return RowFetcher.NONE;
+    }
 
     /**
      * Appends the writes since the last call as one batch, and returns at once. Runs {@code then} on the loop when that

@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.base.Encoder;
+import dev.vatline.base.RowFetcher;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.feed.FollowerFeed;
@@ -84,6 +85,11 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     @Override
     public Rows rows() {
         return this;
+    }
+
+    @Override
+    public RowFetcher fetcher() {
+        return store;
     }
 
     @Override

@@ -30,6 +30,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.DiskWaits;
 import dev.vatline.kernel.vat.Effects;
 import dev.vatline.kernel.vat.Failures;
 import dev.vatline.kernel.vat.HeldTurns;
@@ -61,6 +62,7 @@ public final class Hosting {
     public final Parking parking;
     public final HeldTurns heldTurns;
     public final TimeWaits timeWaits;
+    public final DiskWaits diskWaits;
     public final Scheduler scheduler;
 
     public final Clients clients;
@@ -102,6 +104,7 @@ public final class Hosting {
                 store, vats, heap, continuations, parkedTurns, topics, this::startMove, this::openSession, protocol);
         ObjectThrottle pacing = new ObjectThrottle(store, vats, alarms, protocol);
         heldTurns = new HeldTurns(store, vats, continuations, settings.caps().turnBytes());
+        diskWaits = new DiskWaits(store, vats, alarms);
         turns = new Turns(
                 store,
                 settings.caps(),
@@ -110,6 +113,7 @@ public final class Hosting {
                 continuations,
                 effects,
                 heldTurns,
+                diskWaits,
                 failures,
                 pacing,
                 moves,

@@ -96,6 +96,8 @@ public record Scheduler(
         vat.isShortOfHeap = false;
         if (wait.pollMillis > 0) {
             pacing.postpone(vat, wait.pollMillis);
+        } else if (wait == Wait.ROWS) {
+            turns.diskWaits.postpone(vat);
         } else if (wait != Wait.MOVE) {
             vats.endSlice(vat, wait == Wait.NONE);
         }
@@ -151,6 +153,9 @@ public record Scheduler(
         }
         if (turns.timeWaits.has(vat.id)) {
             return Wait.TIME;
+        }
+        if (turns.diskWaits.has(vat.id)) {
+            return Wait.ROWS;
         }
         if (turns.heapWaits.holdsUp(vat)) {
             return Wait.HEAP;

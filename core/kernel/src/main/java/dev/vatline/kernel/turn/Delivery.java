@@ -112,6 +112,14 @@ public interface Delivery {
         return false;
     }
 
+    /**
+     * Whether the turn runs only to show which rows it wants, and never takes effect. Rows that are not in memory seem absent to it,
+     * and earlier messages may not have run. So it must be brief, and is not run at all if it could leave any trace.
+     */
+    default boolean isScout() {
+        return false;
+    }
+
     /** The keys of the saved rows that an idle turn reads and puts again. */
     default List<byte[]> idleRows() {
         return List.of();

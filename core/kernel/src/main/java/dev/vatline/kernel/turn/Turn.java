@@ -12,6 +12,9 @@ import java.util.List;
  * @param resolver that of a step's result, which the kernel uses if the step fails, or {@link Names#NONE}
  */
 public record Turn(List<Act> acts, Outcome outcome, Parked parked, long resolver) {
+    /** Stands for a {@linkplain Delivery#isScout scout} that was not run, or for a turn that must run again. */
+    public static final Turn NOT_RUN = new Turn(List.of(), Outcome.Data.NOTHING);
+
     /** Whether its failure is no answer to its message, and if so, what waits for it. */
     public enum Parked {
         NO,

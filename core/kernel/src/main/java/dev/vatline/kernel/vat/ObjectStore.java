@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Limits;
+import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
@@ -13,6 +14,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.store.Weighing;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -91,6 +93,26 @@ public final class ObjectStore {
     @Nullable
     public Value row(long owner, byte[] key) {
         return row(key(owner, key));
+    }
+
+    /** What {@link #row} would ask the store for, or null if it would not. */
+    @Nullable
+    Read readOf(long owner, byte[] key) {
+        byte[] whole = key(owner, key);
+        return recent.has(whole) ? null : Read.of(whole);
+    }
+
+    /** The same for {@link #put}. */
+    @Nullable
+    Read readOf(long vat, Act.Put put) {
+        boolean isFetched = exports.rowHistory(put.object()).needsOldRow(put.row())
+                || store.savedSizes.needsOldRow(vat, key(put.object(), put.key()));
+        return isFetched ? readOf(put.object(), put.key()) : null;
+    }
+
+    /** The same for {@link #page}. */
+    static Read readOf(long owner, byte[] from, byte[] to, int limit, boolean descending) {
+        return new Read(key(owner, from), key(owner, to), limit, descending);
     }
 
     public List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {

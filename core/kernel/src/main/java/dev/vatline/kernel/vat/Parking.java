@@ -321,6 +321,7 @@ public final class Parking {
     /** Drops what is in memory of a vat that is no longer here. */
     public void forget(long vat) {
         prunedCalls.forget(vat);
+        turns.diskWaits.forget(vat);
         pacing.rationing.forget(vat);
     }
 

@@ -43,6 +43,10 @@ final class RecentRows {
                 : Value.read(new Decoder(sets, row + HEADER_BYTES + key.length, sets[row + 1] & 0xFF));
     }
 
+    boolean has(byte[] key) {
+        return find(setOf(key), key) != ABSENT;
+    }
+
     /** Notes the stored value of a row that it does not have. */
     void add(byte[] key, byte[] value) {
         int rowBytes = HEADER_BYTES + key.length + value.length;

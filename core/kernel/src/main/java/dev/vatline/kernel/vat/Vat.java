@@ -45,6 +45,9 @@ public final class Vat {
     /** What its last turn must {@linkplain HeapWaits claim} before it can take effect. It is not stored. */
     public long awaitedHeapBytes;
 
+    /** How many of its waiting calls are {@linkplain Scouting scouted}, as a power of two. It is not stored. */
+    byte scoutedBits = Scouting.FIRST_BITS;
+
     /** Saves a search, and is not stored. */
     RunQueue.@Nullable Lane lane;
 

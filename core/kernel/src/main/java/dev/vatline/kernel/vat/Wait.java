@@ -21,6 +21,9 @@ public enum Wait {
     TIME,
     /** Its next turn needs {@linkplain HeapWaits memory} that others have claimed. */
     HEAP(HeapClaims.POLL_MILLIS),
+    /** Its next turn needs {@linkplain DiskWaits rows} that are being fetched. */
+    ROWS,
+
     /** The large values of its last turn are {@linkplain HeldTurns being written}. */
     LARGE_VALUES,
     /** It is a session whose client is behind with its events. */

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.base.RowFetcher;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Observer;
@@ -24,6 +25,24 @@ public final class Machine {
         void receive(byte[] packet);
 
         void closed();
+    }
+
+    /** Its answers are random, and some fetches outlast a waiting vat's alarm. */
+    private final class SlowDisk implements RowFetcher {
+        @Override
+        public boolean isSlow() {
+            return rig.dice.nextInt(10) > 0;
+        }
+
+        @Override
+        public boolean isAtHand(Read read) {
+            return rig.dice.nextInt(3) == 0;
+        }
+
+        @Override
+        public void fetch(List<Read> reads, Runnable then) {
+            rig.clock.after(rig.dice.nextInt(rig.dice.nextInt(8) == 0 ? 300 : 10), () -> use(_ -> then.run()));
+        }
     }
 
     public final int id;
@@ -61,16 +80,21 @@ public final class Machine {
                 rig.whenCut.accept(vat);
             }
         });
-        if (rig.has(Weather.SCARCE_HEAP)) {
+        if (rig.has(Weather.SCARCE_HEAP) || rig.has(Weather.SLOW_DISK)) {
             kernel.heed(new Pressure() {
                 @Override
                 public long unclaimedBytes(long shareBytes) {
-                    return 0;
+                    return rig.has(Weather.SCARCE_HEAP) ? 0 : Pressure.NONE.unclaimedBytes(shareBytes);
                 }
 
                 @Override
                 public boolean claimsHeap(long claimant, int percent) {
-                    return rig.dice.nextInt(4) > 0;
+                    return !rig.has(Weather.SCARCE_HEAP) || rig.dice.nextInt(4) > 0;
+                }
+
+                @Override
+                public RowFetcher rowFetcher() {
+                    return rig.has(Weather.SLOW_DISK) ? new SlowDisk() : RowFetcher.NONE;
                 }
             });
         }

@@ -12,7 +12,8 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public static Plan of(long seed) {
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
-        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES, Weather.SCARCE_HEAP));
+        Set<Weather> weather =
+                EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES, Weather.SCARCE_HEAP, Weather.SLOW_DISK));
         weather.removeIf(
                 kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
         int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
@@ -36,6 +37,12 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     /** One in four has moves too. */
     public Plan withScarceHeap() {
         return (seed % 4 == 0 ? withMoves() : this).also(Weather.SCARCE_HEAP);
+    }
+
+    /** Some have moves, parked turns or scarce memory too. */
+    public Plan withSlowDisk() {
+        return (seed % 5 == 0 ? withScarceHeap() : seed % 5 == 1 ? withMoves() : seed % 5 == 2 ? withBugs() : this)
+                .also(Weather.SLOW_DISK);
     }
 
     private Plan also(Weather kind) {

@@ -156,7 +156,10 @@ public final class RandomRun {
             }
             strike();
             // A lull stops the wall clock, and so the alarms of work that waits for memory.
-            if (round == lullAt && !plan.weather().isEmpty() && !rig.has(Weather.SCARCE_HEAP)) {
+            if (round == lullAt
+                    && !plan.weather().isEmpty()
+                    && !rig.has(Weather.SCARCE_HEAP)
+                    && !rig.has(Weather.SLOW_DISK)) {
                 checkLull();
             }
         }

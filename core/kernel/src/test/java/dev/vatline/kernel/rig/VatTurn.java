@@ -28,7 +28,7 @@ final class VatTurn extends ActingVoice {
     static Turn run(Rig rig, Journal journal, Machine machine, Delivery delivery) {
         String vat = delivery.vatName();
         long timeMillis = delivery.timeMillis();
-        if (rig.strikes(Weather.BUGS, 8)) {
+        if (!delivery.isScout() && rig.strikes(Weather.BUGS, 8)) {
             List<Event> events = Actor.parked(Wording.ref(delivery.object()), Wording.data(delivery.message()));
             machine.onCommit(() -> journal.add(vat, timeMillis, events));
             return parked("Bug");
@@ -44,6 +44,11 @@ final class VatTurn extends ActingVoice {
             }
             return new Turn(
                     List.of(), Wording.outcome(new Result.Failure(Result.Certainty.THREW, tantrum.getMessage())));
+        } catch (NullPointerException missingRow) {
+            if (delivery.isScout()) {
+                return Turn.NOT_RUN;
+            }
+            throw missingRow;
         }
     }
 

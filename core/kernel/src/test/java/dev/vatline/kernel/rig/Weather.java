@@ -25,5 +25,7 @@ public enum Weather {
     /** Vats move among the kernels all the time. Only a run that asks for this has it. */
     MOVES,
     /** Any work with a reference claims memory, and is often refused. Only a run that asks for this has it. */
-    SCARCE_HEAP
+    SCARCE_HEAP,
+    /** Many reads of rows must wait for the disk. Only a run that asks for this has it. */
+    SLOW_DISK
 }

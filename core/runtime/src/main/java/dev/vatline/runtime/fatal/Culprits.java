@@ -149,6 +149,9 @@ public final class Culprits {
     }
 
     private Turn run(Programs programs, Delivery delivery, RunningTurns.Opening opening) {
+        if (!known.isEmpty() && delivery.isScout()) {
+            return Turn.NOT_RUN;
+        }
         if (delivery.pardonedMillis() > 0) {
             // The node that parked it may have restarted since, and forgotten that.
             noteParking(Likeness.of(delivery), delivery.pardonedMillis());

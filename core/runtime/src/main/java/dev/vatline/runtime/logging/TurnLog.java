@@ -44,7 +44,7 @@ public final class TurnLog {
     static void write(Level level, String logger, Supplier<String> message, @Nullable Throwable error) {
         TurnLog turn = CURRENT.get();
         Delivery delivery = turn.delivery;
-        if (delivery == null || turn.log == null) {
+        if (delivery == null || turn.log == null || delivery.isScout()) {
             return;
         }
         switch (turn.log.admit(delivery.vatName(), delivery.timeMillis())) {

@@ -152,6 +152,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean isScout() {
+        return kernel.isScout();
+    }
+
+    @Override
     public List<byte[]> idleRows() {
         return read(kernel::idleRows);
     }

@@ -189,7 +189,8 @@ public final class LoadedProgram implements MeteredCode {
         return own == null ? this : own.of(program);
     }
 
-    boolean isTrusted() {
+    @Override
+    public boolean isTrusted() {
         return isTrusted;
     }
 

@@ -70,6 +70,11 @@ final class ProgramCopies {
             return jar.savedName(type);
         }
 
+        @Override
+        public boolean isTrusted() {
+            return jar.isTrusted();
+        }
+
         /** A new copy's initializers have budgets of their own, so they must run first. */
         @Override
         public void startBudget() {

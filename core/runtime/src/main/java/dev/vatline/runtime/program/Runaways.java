@@ -40,11 +40,12 @@ public final class Runaways {
             earlier = null;
         }
         Meter meter = Meter.current();
-        meter.reset(earlier != null && !earlier.opening.equals(opening) && earlier.messageHash == hashOf(delivery));
+        meter.reset(delivery.isScout()
+                || (earlier != null && !earlier.opening.equals(opening) && earlier.messageHash == hashOf(delivery)));
         try {
             return programs.run(delivery);
         } finally {
-            if (meter.isAborted() && !meter.hasGivenWay()) {
+            if (meter.isAborted() && !meter.hasGivenWay() && !delivery.isScout()) {
                 byObject.values().removeIf(known -> known.isForgotten() || byObject.size() >= MAX_REMEMBERED);
                 byObject.put(delivery.object(), new Runaway(hashOf(delivery), opening, System.nanoTime()));
             }

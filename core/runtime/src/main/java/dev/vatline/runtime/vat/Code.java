@@ -31,6 +31,11 @@ public interface Code {
         return type.type().getName();
     }
 
+    /** Whether it was deployed as trusted, and so could keep what a turn has seen, or tell the world. */
+    default boolean isTrusted() {
+        return false;
+    }
+
     /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
     default void startBudget() {}
 

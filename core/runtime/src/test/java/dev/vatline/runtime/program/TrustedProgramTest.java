@@ -60,6 +60,16 @@ class TrustedProgramTest {
     }
 
     @Test
+    void trustedCodeIsNeverRunAsAScout() {
+        Bench bench = bench("result = ++total;", "static int total;", Duration.ofMinutes(1));
+        long app = bench.create("app.App");
+        bench.isScout = true;
+        bench.call(app, "run");
+        bench.isScout = false;
+        assertThat(bench.ask(app, "run")).hasToString("1");
+    }
+
+    @Test
     void aFileCannotMakeItselfTrusted() {
         byte[] marked = Jar.toStore(IsolationTest.program("", ""), true);
         assertThatThrownBy(() -> Jar.toStore(marked, false)).hasMessage("the file is not a jar");

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.base.Rows.Row;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -33,6 +34,19 @@ public interface Checkpoint extends AutoCloseable {
 
     /** Every row from a key on, in ascending order, read so as not to displace cached rows. */
     Cursor scanAll(byte[] from);
+
+    /** Whether its latest reads have waited much for the disk. */
+    default boolean isSlow() {
+        return false;
+    }
+
+    /** Whether a read would need nothing from the disk. It is only a hint. */
+    default boolean isCached(Read read) {
+        return true;
+    }
+
+    /** Makes a read, so that it is cached for a while. Any number of threads may do this at once. */
+    default void cache(Read read) {}
 
     /** Makes all of the changes durable, or none. Their keys are distinct and ascending. */
     void write(List<? extends Change> changes);

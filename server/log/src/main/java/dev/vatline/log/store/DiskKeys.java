@@ -71,8 +71,7 @@ final class DiskKeys {
     private final AtomicLongArray misses = new AtomicLongArray(ReplicaRows.SPACES);
 
     byte @Nullable [] get(Cell key, Checkpoint disk) {
-        Filter filter = filters.get(key.space());
-        if (filter != null && filter.covers(key) && !filter.mayHave(key)) {
+        if (rulesOut(key)) {
             return null;
         }
         byte[] value = disk.get(key.detachedKey());
@@ -80,6 +79,11 @@ final class DiskKeys {
             misses.incrementAndGet(key.space());
         }
         return value;
+    }
+
+    boolean rulesOut(Cell key) {
+        Filter filter = filters.get(key.space());
+        return filter != null && filter.covers(key) && !filter.mayHave(key);
     }
 
     /** Must come before a row goes to the disk. */

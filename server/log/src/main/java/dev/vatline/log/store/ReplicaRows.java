@@ -1,6 +1,7 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Encoder;
+import dev.vatline.base.RowFetcher;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.DiskScope;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * beneath them. A leader writes here before its batches commit, so a frozen layer is saved only once they have,
  * and are decided.
  */
-public final class ReplicaRows {
+public final class ReplicaRows implements RowFetcher {
     /** The last space is the log's own. Writes to it are ignored, and it has no rows. */
     public static final int OWN_SPACE = 0xFF;
 
@@ -130,6 +131,25 @@ public final class ReplicaRows {
             gaps.found(from, rows.isEmpty() ? end : rows.getFirst().key());
         }
         return rows;
+    }
+
+    @Override
+    public boolean isSlow() {
+        return saved.checkpoint != null && saved.checkpoint.isSlow();
+    }
+
+    @Override
+    public boolean isAtHand(Read read) {
+        Cell from = new Cell(read.from());
+        boolean isRecent =
+                read.to() == null && (findRecent(from) != null || (frozen != null && frozen.layer.find(from) != null));
+        return isRecent || saved.isAtHand(from, read);
+    }
+
+    @Override
+    public void fetch(List<Read> reads, Runnable then) {
+        Checkpoint disk = saved.checkpoint;
+        scope.offload(disk == null ? () -> {} : () -> reads.forEach(disk::cache), then);
     }
 
     public View view() {

@@ -1,5 +1,7 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.RealDisk;
@@ -26,6 +28,7 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -67,7 +70,9 @@ final class RocksCheckpoint implements Checkpoint {
     private final Options options;
     private final RocksDB database;
 
-    private final ReadAhead readAhead = new ReadAhead(new Reads(), READ_AHEAD_BYTES);
+    private final ReadTimes times = new ReadTimes();
+    private final Reads reads = new Reads();
+    private final ReadAhead readAhead = new ReadAhead(reads, READ_AHEAD_BYTES);
     private final FewKeys fewKeys = new FewKeys();
     private final Garbage garbage = new Garbage();
     private boolean isSurveyed;
@@ -197,13 +202,40 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public Cursor scan(byte[] from, byte[] to, boolean descending) {
-        return new RocksCursor(folder, database, new ReadOptions(), from, to, descending);
+        return new RocksCursor(folder, database, new ReadOptions(), from, to, descending, times);
     }
 
     @Override
     public Cursor scanAll(byte[] from) {
         return new RocksCursor(
-                folder, database, new ReadOptions().setFillCache(false), from, RowPieces.FIRST_KEY, false);
+                folder, database, new ReadOptions().setFillCache(false), from, RowPieces.FIRST_KEY, false, times);
+    }
+
+    @Override
+    public boolean isSlow() {
+        return times.areSlow();
+    }
+
+    @Override
+    public boolean isCached(Read read) {
+        return new CachedBlocks(database).isCached(read);
+    }
+
+    @Override
+    public void cache(Read read) {
+        byte[] to = read.to();
+        if (to == null) {
+            var _ = reads.get(read.from());
+            return;
+        }
+        try (Cursor cursor = scan(read.from(), to, read.descending())) {
+            long bytes = 0;
+            Row row = cursor.next();
+            for (int count = 1; row != null && count < read.limit() && bytes < Limits.PAGE_BYTES; count++) {
+                bytes += row.value().length;
+                row = cursor.next();
+            }
+        }
     }
 
     @Override
@@ -407,7 +439,9 @@ final class RocksCheckpoint implements Checkpoint {
         @Override
         public byte @Nullable [] get(byte[] key) {
             try {
+                long startNanos = System.nanoTime();
                 byte[] stored = database.get(key);
+                times.add(System.nanoTime() - startNanos);
                 return RowPieces.mayContinue(stored) ? getWhole(key) : stored;
             } catch (RocksDBException e) {
                 throw translate(folder, e);
@@ -422,11 +456,13 @@ final class RocksCheckpoint implements Checkpoint {
             }
         }
 
-        /** An error only ends a sweep, as a long run of deleted rows does. The point read that follows reports it. */
+        /** An error only ends a sweep, as a long run of deleted rows does, or a block that is on a slow disk. The point read that follows reports it. */
         @Override
         public List<Row> sweep(byte[] from, int limit) {
             List<Row> rows = new ArrayList<>(limit);
-            try (ReadOptions reading = new ReadOptions().setMaxSkippableInternalKeys(limit);
+            try (ReadOptions reading = new ReadOptions()
+                            .setMaxSkippableInternalKeys(limit)
+                            .setReadTier(times.areSlow() ? ReadTier.BLOCK_CACHE_TIER : ReadTier.READ_ALL_TIER);
                     RocksIterator iterator = database.newIterator(reading)) {
                 for (iterator.seek(from); rows.size() < limit && iterator.isValid(); iterator.next()) {
                     int valueBytes = iterator.value(value);

@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
-import dev.vatline.platform.FileHandles;
 import dev.vatline.log.raft.LogPosition;
+import dev.vatline.platform.FileHandles;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
 import java.util.Properties;
@@ -24,7 +24,8 @@ import org.rocksdb.Options;
  */
 public final class RocksCheckpoints implements Checkpoints {
     /** The heap's size is how an operator says how large a node is. The cache is outside it, and fills only as rows are read. */
-    private static final long CACHE_BYTES = Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+    private static final long CACHE_BYTES =
+            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** For each database. A read of a table that is not open costs as much as ten others. */
     private static final int OPEN_TABLES = Math.clamp(FileHandles.LIMIT / 16, 512, 16_384);

@@ -21,11 +21,20 @@ final class RocksCursor implements Checkpoint.Cursor {
     private final Snapshot snapshot;
     private final RocksIterator iterator;
     private final boolean descending;
+    private final ReadTimes times;
     private boolean started;
     private boolean ended;
 
     /** It closes the options with itself. */
-    RocksCursor(RealDisk folder, RocksDB database, ReadOptions reading, byte[] from, byte[] to, boolean descending) {
+    RocksCursor(
+            RealDisk folder,
+            RocksDB database,
+            ReadOptions reading,
+            byte[] from,
+            byte[] to,
+            boolean descending,
+            ReadTimes times) {
+        this.times = times;
         this.folder = folder;
         this.database = database;
         this.reading = reading;
@@ -60,11 +69,19 @@ final class RocksCursor implements Checkpoint.Cursor {
             iterator.prev();
         } else if (started) {
             iterator.next();
-        } else if (descending) {
+        } else {
+            seek();
+        }
+    }
+
+    private void seek() {
+        long startNanos = System.nanoTime();
+        if (descending) {
             iterator.seekToLast();
         } else {
             iterator.seekToFirst();
         }
+        times.add(System.nanoTime() - startNanos);
         started = true;
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import java.util.ArrayList;
@@ -63,6 +64,14 @@ public final class SavedRows {
         }
         byte[] value = diskKeys.get(probe, disk);
         return value == null ? null : new Cell(probe.detachedKey(), value, false);
+    }
+
+    /** Whether a read of the rows from this key on would need nothing from the disk. */
+    boolean isAtHand(Cell from, Read read) {
+        Checkpoint disk = diskFor(from.space());
+        return disk == null
+                || (read.to() == null && (resident.space(from.space()).find(from) != null || diskKeys.rulesOut(from)))
+                || disk.isCached(read);
     }
 
     boolean hasSpace(int space) {

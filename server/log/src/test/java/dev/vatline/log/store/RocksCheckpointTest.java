@@ -3,12 +3,14 @@ package dev.vatline.log.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -37,6 +39,27 @@ import org.rocksdb.Status;
 
 final class RocksCheckpointTest {
     private record Written(byte[] key, byte[] value) implements Checkpoint.Change {}
+
+    @Test
+    void aReadIsCachedOnlyOnceItHasBeenMade(@TempDir Path own) {
+        List<Written> rows = IntStream.range(0, 20_000)
+                .mapToObj(row -> new Written(
+                        ByteBuffer.allocate(5).put((byte) 1).putInt(row).array(), new byte[500]))
+                .toList();
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(own))) {
+            checkpoint.write(rows);
+            for (Read read : List.of(
+                    Read.of(rows.get(100).key),
+                    Read.of(rows.get(12_000).key),
+                    new Read(rows.get(100).key, rows.get(5_000).key, 50, false),
+                    new Read(rows.get(100).key, rows.get(5_000).key, 50, true))) {
+                assertThat(checkpoint.isCached(read)).isFalse();
+                checkpoint.cache(read);
+                assertThat(checkpoint.isCached(read)).isTrue();
+            }
+            assertThat(checkpoint.isCached(Read.of(new byte[] {2, 0}))).isTrue();
+        }
+    }
 
     private static final class Compactions extends AbstractEventListener {
         final AtomicLong running = new AtomicLong();

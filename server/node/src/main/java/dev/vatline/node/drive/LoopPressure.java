@@ -1,5 +1,6 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.base.RowFetcher;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
@@ -40,6 +41,7 @@ final class LoopPressure implements Pressure {
 
     private final Leadership leadership;
     private final TimeWitness witness;
+    private final Runnable onFetched;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -59,9 +61,11 @@ final class LoopPressure implements Pressure {
             Kernel kernel,
             Map<Long, KernelDriver.Client> clients,
             TimeWitness witness,
+            Runnable onFetched,
             HeapBudget.Seat heap) {
         this.heap = heap;
         this.witness = witness;
+        this.onFetched = onFetched;
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;
         isLinkBehind = kernel::isLinkBehind;
@@ -73,6 +77,30 @@ final class LoopPressure implements Pressure {
     @Override
     public TimeWitness timeWitness() {
         return witness;
+    }
+
+    @Override
+    public RowFetcher rowFetcher() {
+        RowFetcher disk = leadership.fetcher();
+        return new RowFetcher() {
+            @Override
+            public boolean isSlow() {
+                return disk.isSlow();
+            }
+
+            @Override
+            public boolean isAtHand(Read read) {
+                return disk.isAtHand(read);
+            }
+
+            @Override
+            public void fetch(List<Read> reads, Runnable then) {
+                disk.fetch(reads, () -> {
+                    then.run();
+                    onFetched.run();
+                });
+            }
+        };
     }
 
     boolean admitsLargePacket() {

@@ -21,6 +21,7 @@ public final class SizesBench {
         CLIENT(ClientCase::run),
         VALUES(ValuesCase::run),
         TABLE(TableCase::run),
+        COLD(ColdCase::run),
         TIMERS(TimersCase::run),
         HOLDERS(HoldersCase::run),
         VATS(VatsCase::run),

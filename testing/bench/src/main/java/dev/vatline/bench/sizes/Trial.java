@@ -61,6 +61,13 @@ record Trial(
         put(key + "_cpu_ms", (Nodes.cpuNanos(cluster) - cpuNanos) / 1e6);
     }
 
+    /** As {@link #time}, and also gives {@code KEY_per_s}. */
+    void rate(String key, long count, Runnable work) {
+        long startNanos = System.nanoTime();
+        time(key, work);
+        put(key + "_per_s", count * 1e9 / (System.nanoTime() - startNanos));
+    }
+
     /** Does something again and again, and gives the median and p99 of its time. */
     void timeEach(String key, int count, IntConsumer work) {
         Latencies latencies = new Latencies();

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.RowFetcher;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
@@ -268,6 +269,10 @@ public final class RandomRun {
                                 real -> witness.around((TimeWitness) real));
                     } else if (setting.hasPacketGaps()) {
                         kernel = told(kernel, "packetGapMillis", _ -> id % 3 * 15);
+                    }
+                    if (setting.hasColdDisks()) {
+                        kernel = told(
+                                kernel, "rowFetcher", real -> new ColdDisk((RowFetcher) real, setting.seed() + id));
                     }
                     return setting.isCut() ? new CutWatch(recorder).around(kernel) : kernel;
                 })

@@ -361,6 +361,11 @@ public record Setting(
         return seed % 11 == 5;
     }
 
+    /** Whether turns wait for their rows, as they otherwise do only with more rows than memory. */
+    boolean hasColdDisks() {
+        return seed % 5 == 2 && !isTimed;
+    }
+
     /** A few stall their loop for longer than an election takes, or than it is excused. */
     private long longestTurnNanos(SplittableRandom dice, boolean mayStall) {
         if (seed % 2 == 0 && dice.nextInt(200) == 0 && mayStall) {

@@ -1,0 +1,51 @@
+# Reads that miss the cache
+
+**Problem.** A turn read its rows on the kernel's thread. With 4 GB of rows out of the system's cache, a kernel made 1,300 calls a second with 512 in
+flight, on a disk that gave 6,000 reads a second to one thread and 55,000 to 32. About 70% of the thread was in RocksDB, and a neighbour's p99 was
+34 to 88 ms. Even cached reads fell from 36,500 a second at 400 MB to 10,700 at 4 GB. These were single runs of 0.5.0 on seven busy cores.
+
+## Tables, cache and open files
+
+The second fall was in opening files. Every table had 4 MiB, 512 stayed open, and there were 1,076. With 4,096 open, reads went back to 22,800.
+
+| Change | Why so |
+|---|---|
+| Each deeper level's tables are four times as large | The first levels keep 4 MiB, so a small kernel's compactions need [little room](checkpoints.md). At 1.5 GB a replica has 123 files. |
+| Open files are a sixteenth of the process's limit | The limit is per database, and a node has about nine. |
+| The cache is an eighth of the heap, and at least 64 MiB | The machine's memory would be wrong for several nodes on one machine. A node with 512 MiB is as before. |
+
+## Waiting
+
+| Option | Why not, or why |
+|---|---|
+| Suspend the turn at its read | It is the only way in which a turn runs once whatever it reads. But a turn owns its thread's meter and log, and the names that it makes must be consecutive, so no other turn can run inside it. It would need a thread for each waiting vat, in a kernel that has none. |
+| Undo the turn, fetch the row, and run it again | Right, and nearly free to build, since a turn that lacks heap already waits in its stall. Alone it gives one read for each vat, and a turn with n rows runs n times. |
+| Let the real turn go on with absent rows | One run fewer. But a turn that was given false rows must then be told from one that was not, everywhere. |
+| **Undo the turn, and scout it and the calls behind it** | Chosen. A real turn sees only true rows. A scout is marked from its start, so the runtime drops its log, gives it 25 ms, and refuses trusted code. |
+| Declared keys, or `getAll` | Programs that exist would gain nothing. |
+
+Only the chosen one was built.
+
+**A fetch returns nothing.** It only brings blocks into RocksDB's cache, and the turn then reads as always. A fetched value would be a second copy, which
+each write, checkpoint and rollback would have to correct. As it is, every answer of `RowFetcher` is a hint, so the random runs can give random ones.
+
+**Only while the disk is slow.** RocksDB can say whether a block is in its own cache, but not whether it is in the system's. A read from there takes about
+8 µs, which is less than handing it to a thread. So `ReadTimes` adds up the waits of the last 256 reads, and turns wait only while their mean is over 15 µs.
+Otherwise a turn costs one more test of a field.
+
+**No new row.** A waiting vat has the alarm that a paused one has, and its message is in its stall. So it works at cluster version 5, and a new leader or a move needs no rule.
+
+**Bounds.** A message waits three times at most, so it runs seven times at most. A vat scouts 2 to 128 calls: twice as many after a scouting that found rows, and half as many
+after one that did not, as when each call's key depends on the call before. No scout starts after 2 ms.
+
+## Checks
+
+A fifth of the simulator's seeds, and 500 seeds of bare kernels with crashes, moves, parked turns and scarce memory, get random answers from the fetcher.
+The oracle's programs complain when a row is not what they put there.
+
+## What still blocks a kernel
+
+- A turn's fourth and later rows, if each is found through the one before.
+- The kernel's own rows: a vat's row, its object's export and fields, and a name at its shard. The first two are read as a packet is taken, where nothing can wait without holding up a link.
+- Hosts' and services' turns, which keep state in memory.
+- Steps are not scouted ahead, so a vat with many ready steps makes one read at a time.
