@@ -54,6 +54,11 @@ public interface Leadership {
     /** How much longer the last sync took on the slowest replica than on the quickest. */
     long syncLagMillis();
 
+    /** How much longer than at its best a follower that releases packets often takes to sync a batch. */
+    default long latenessNanos() {
+        return 0;
+    }
+
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
 

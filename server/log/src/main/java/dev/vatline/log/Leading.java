@@ -246,6 +246,11 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     }
 
     @Override
+    public long latenessNanos() {
+        return releases.latenessNanos();
+    }
+
+    @Override
     public void confirm(Runnable then) {
         requirePlain();
         batch.write(UNUSED_KEY, null, false);

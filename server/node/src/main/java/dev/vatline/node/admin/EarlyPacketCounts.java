@@ -17,7 +17,8 @@ public record EarlyPacketCounts(List<Long> counts) {
         STARTING,
         MAP_AT_RISK,
         PACKET_LOSS,
-        SLOW_DISK,
+        /** Its head start would have been over half of a commit's time. */
+        SLOW_REPLICA,
         FOLLOWER_BEHIND,
         LATE_BATCH,
         STRAINED,

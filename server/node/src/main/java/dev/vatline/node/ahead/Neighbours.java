@@ -15,7 +15,6 @@ final class Neighbours {
     private final Fates fates;
     private final Map<Integer, Set<String>> regionsByKernel = new HashMap<>();
     private long mapVersion;
-    private int regionKernels;
 
     Neighbours(Self self, PeerRouter peers, Fates fates) {
         this.self = self;
@@ -28,21 +27,12 @@ final class Neighbours {
         if (map.version() != mapVersion) {
             mapVersion = map.version();
             regionsByKernel.clear();
-            String region = map.regionOf(self.id());
-            regionKernels = (int) map.liveKernels().stream()
-                    .filter(seat -> seat.region().equals(region))
-                    .count();
         }
         return kernel >= 0
                 && kernel < map.kernels().size()
                 && peers.runsAhead()
                 && fates.isInThisRegion(map, peers.routes().leaderOf(kernel))
                 && regionsOf(map, kernel).equals(regionsOf(map, fates.kernel));
-    }
-
-    /** How many kernels belong in this region, by the map that {@link #has} last saw. */
-    int regionKernels() {
-        return regionKernels;
     }
 
     boolean isLossFrequent() {

@@ -39,8 +39,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -164,30 +162,8 @@ class RunAheadTest {
 
         IntStream.range(0, 40).forEach(_ -> warm());
 
-        assertThat(reportOf(3).earlyPackets().orElseThrow().of(Outcome.SLOW_DISK))
+        assertThat(reportOf(3).earlyPackets().orElseThrow().of(Outcome.SLOW_REPLICA))
                 .isPositive();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, false", "10, true"})
-    void aDiskThatLagsALittleStopsItOnlyInALargeRegion(int kernelsPerNode, boolean stops) {
-        World sized = World.plan()
-                .spreadReplicas()
-                .kernelsPerNode(kernelsPerNode)
-                .tuning(Tuning.DEFAULT.withRunningAhead(true))
-                .start();
-        Client caller = sized.client("east");
-        int sender = 3 * kernelsPerNode;
-        List<Station> stations = List.of(create(caller, sender), create(caller, sender + kernelsPerNode));
-        sized.leaderOf(sender).delaySyncs(Duration.ofMillis(20));
-
-        for (int call = 0; call < 100; call++) {
-            var _ = stations.getFirst().visit(stations.subList(1, 2));
-            sized.run(Duration.ofMillis(30));
-        }
-
-        assertThat(reportOf(sized, sender).earlyPackets().orElseThrow().of(Outcome.SLOW_DISK) > 0)
-                .isEqualTo(stops);
     }
 
     @Test

@@ -1,0 +1,65 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+
+/**
+ * Gives a kernel's slow replica a head start, by holding its early packets for as long as that replica is often late. Whatever
+ * runs on a packet waits for the sender's batch to be stored, and under load that is the whole region. So one slow machine would
+ * cost every hop out of the region. This way it costs only the hops from its own kernels. See journal/head-starts.md.
+ */
+final class HeadStart {
+    /** The quietest followers seem this late, since their answers wait for company. */
+    private static final long HARMLESS_NANOS = 5_000_000;
+
+    /** The disks' lag is averaged over about this many batches. */
+    private static final int REMEMBERED_BATCHES = 32;
+
+    /** One sync counts as lagging by at most this much. */
+    private static final long MOST_LAG_MILLIS = 60;
+
+    private record Held(long dueNanos, Runnable sending) {}
+
+    private final Leadership log;
+    private final Loop loop;
+    private final ArrayDeque<Held> held = new ArrayDeque<>();
+
+    /** A disk that is always slow is never late by its own best, so it is compared with the others. */
+    private double diskLagMillis;
+
+    HeadStart(Leadership log, Loop loop) {
+        this.log = log;
+        this.loop = loop;
+    }
+
+    void batchStored() {
+        diskLagMillis += ((double) Math.min(log.syncLagMillis(), MOST_LAG_MILLIS) - diskLagMillis) / REMEMBERED_BATCHES;
+    }
+
+    long nanos() {
+        return Math.max(0, Math.max(log.latenessNanos(), (long) (diskLagMillis * 1e6)) - HARMLESS_NANOS);
+    }
+
+    /** Sends a packet once the head start is over, and after those before it. */
+    void follow(Runnable sending) {
+        long nanos = nanos();
+        if (held.isEmpty() && nanos == 0) {
+            sending.run();
+            return;
+        }
+        held.add(new Held(loop.steadyNanos() + nanos, sending));
+        if (held.size() == 1) {
+            loop.schedule(nanos, this::sendDue);
+        }
+    }
+
+    private void sendDue() {
+        while (!held.isEmpty() && held.element().dueNanos - loop.steadyNanos() <= 0) {
+            held.remove().sending.run();
+        }
+        if (!held.isEmpty()) {
+            loop.schedule(Math.max(0, held.element().dueNanos - loop.steadyNanos()), this::sendDue);
+        }
+    }
+}
