@@ -111,6 +111,45 @@ class FairQueueTest {
     }
 
     @Test
+    void aFlowOfFrequentSmallPiecesNeverWaitsForACrowdThatLeavesItLessThanItNeeds() {
+        long quantum = Costs.QUANTUM_NANOS;
+        var processor = new FairQueue<>(quantum, FairQueue.Flow::new);
+        processor.wake(0);
+        processor.take(true);
+        processor.served(quantum / 16, false);
+        LongStream.rangeClosed(1, 500).forEach(processor::wake);
+
+        for (int millis = 1_000; millis < 3_000; millis++) {
+            processor.setTime(millis);
+            processor.wake(0);
+            assertThat(processor.take(true)).as("at %d ms", millis).isZero();
+            // Now and then several calls come together.
+            processor.served(millis % 100 == 50 ? quantum / 3 : quantum / 16, false);
+            for (int piece = 0; piece < 9; piece++) {
+                long flow = processor.take(true);
+                processor.served(quantum / 5, false);
+                processor.wake(flow);
+            }
+        }
+    }
+
+    @Test
+    void aFlowThatKeepsWakingIsLetOffOnlyALittleAsTimePasses() {
+        queue.wake(1);
+        int backlogTurns = 0;
+
+        for (int piece = 0; piece < 10_000; piece++) {
+            queue.setTime(piece / 20);
+            queue.wake(0);
+            boolean isBacklog = queue.take(true) == 1;
+            queue.served(QUANTUM / 10, isBacklog);
+            backlogTurns += isBacklog ? 1 : 0;
+        }
+
+        assertThat(backlogTurns).isBetween(4_000, 7_500);
+    }
+
+    @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
         var processor = new FairQueue<>(Costs.QUANTUM_NANOS, FairQueue.Flow::new);
         for (boolean isSecond : new boolean[] {false, true}) {

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * after its next piece of work goes first. So busy flows get equal shares, and a small piece never waits for a round of large
  * ones.
  *
- * <p>A piece's cost is known only afterwards, so it is expected to equal the flow's largest recent one. A flow is <em>heavy</em>
- * if that is a quantum or more. The caller can have heavy flows wait while the others go on.
+ * <p>A piece's cost is known only afterwards. A flow is <em>heavy</em> if a recent one cost a quantum or more, and is expected to do
+ * that again. The caller can have heavy flows wait while the others go on. A light flow is expected to cost its average.
+ *
+ * <p>Among hundreds of flows, an equal share is less than a few small calls need. So a flow that runs out of work is also let off
+ * some of its charges as time passes. See journal/light-among-many.md.
  */
 public final class FairQueue<F extends FairQueue.Flow> {
     public static final long NONE = -1;
@@ -26,11 +29,20 @@ public final class FairQueue<F extends FairQueue.Flow> {
     /** Past this many, idle flows are forgotten with what they owe. */
     private static final int REMEMBERED_FLOWS = 4096;
 
-    /** A flow's expected cost halves this often while its pieces are smaller than that. It does not fall while the flow is idle. */
+    /** A heavy flow's expected cost halves this often while its pieces are smaller than that. It does not fall while the flow is idle. */
     private static final long HALVING_MILLIS = 1_000;
 
     /** The level rises by at least this fraction of each flow's share, so that a stream of new flows starves no other. */
     private static final int SLOWEST_RISE = 4;
+
+    /** A flow that wakes is let off one quantum for this much time: a sixteenth of a processor. */
+    private static final long FREE_QUANTUM_MILLIS = 8;
+
+    /** It can save that up, to pay for a slice that a pause of the process has made long. */
+    private static final int MOST_FREE_QUANTA = 2;
+
+    /** A light flow's average is over about this many pieces. */
+    private static final int AVERAGED_PIECES = 4;
 
     /** One flow's account. Charges are points on one scale, on which {@link #level} only rises. */
     public static class Flow {
@@ -38,6 +50,8 @@ public final class FairQueue<F extends FairQueue.Flow> {
         private long charged;
         private long expected;
         private long expectedMillis;
+        private long wokenMillis;
+        private long free;
         private long lastNanos;
         private long arrival;
         private boolean isNew = true;
@@ -109,6 +123,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
         Flow flow = woken;
         if (!flow.isActive) {
             flow.isActive = true;
+            letOff(flow);
             flow.charged = Math.max(flow.charged, level);
             enqueue(woken);
         }
@@ -152,6 +167,15 @@ public final class FairQueue<F extends FairQueue.Flow> {
         return weight >= quantum ? cost : 0;
     }
 
+    private void letOff(Flow flow) {
+        long earned = Math.max(0, nowMillis - flow.wokenMillis) * quantum / FREE_QUANTUM_MILLIS;
+        long free = Math.min(flow.free + earned, MOST_FREE_QUANTA * quantum);
+        long used = Math.clamp(flow.charged - level, 0, free);
+        flow.charged -= used;
+        flow.free = free - used;
+        flow.wokenMillis = nowMillis;
+    }
+
     private void charge(long cost, long weight, boolean hasMore) {
         F served = serving();
         Flow flow = served;
@@ -169,7 +193,9 @@ public final class FairQueue<F extends FairQueue.Flow> {
     }
 
     private void expect(Flow flow, long weight) {
-        if (flow.isNew || weight >= flow.expected) {
+        if (!flow.isNew && Math.max(weight, flow.expected) < quantum) {
+            flow.expected += (weight - flow.expected) / AVERAGED_PIECES;
+        } else if (flow.isNew || weight >= flow.expected) {
             flow.isNew = false;
             flow.expected = weight;
             flow.expectedMillis = nowMillis;

@@ -23,6 +23,13 @@ final class HeavyRuns {
         }
     }
 
+    /** How much room there is, beside that for the bundle that is being filled. */
+    enum Room {
+        AMPLE,
+        SCARCE,
+        NONE
+    }
+
     private final Table<Run> rows;
     private final int peer;
     /** That bounds what a new leader reads, and the gaps that the receiver must remember. */
@@ -41,9 +48,9 @@ final class HeavyRuns {
         tail = head + indexes.length;
     }
 
-    /** Whether there is room for the bundle that is being filled, and for one more. */
-    boolean hasRoom() {
-        return tail - head + 2 <= mostRuns;
+    Room room() {
+        long runs = tail - head + 2;
+        return runs > mostRuns ? Room.NONE : runs > mostRuns / 2 ? Room.SCARCE : Room.AMPLE;
     }
 
     List<Run> all() {

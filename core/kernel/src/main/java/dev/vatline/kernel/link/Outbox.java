@@ -191,7 +191,7 @@ final class Outbox {
         List<LargeArray> arrays = new ArrayList<>(0);
         out.settingLargeAside(LargeArray::travelsApart, (array, _) -> arrays.add(array));
         for (Envelope envelope : unsealed) {
-            long next = unsent.queueOf(envelope, heavyRuns.hasRoom());
+            long next = unsent.queueOf(envelope, heavyRuns.room());
             if (frames > 0 && (next != queue || out.size() >= store.partBytes() / 2 || !arrays.isEmpty())) {
                 store(queue, first, frames, out.finish(), arrays);
                 first += frames;
@@ -216,7 +216,7 @@ final class Outbox {
     /** Queues all that is unacknowledged again. */
     void rewind() {
         long cost = backlogBytes + skips.framesBetween(acknowledged, sealed()) * Costs.FRAME_BYTES;
-        unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.hasRoom());
+        unsent.restart(acknowledged + 1, sealed(), cost, heavyRuns.all(), heavyRuns.room());
     }
 
     /** Forgets the bundles that the peer has committed. */

@@ -20,10 +20,16 @@ import org.jspecify.annotations.Nullable;
 final class SendQueue {
     static final long SHARED = Long.MAX_VALUE;
 
-    /** The one queue of the heavy flows, while they are too finely interleaved to have one each. */
+    /** The one queue of the flows with a backlog, while they are too finely interleaved to have one each. It has a share for each. */
     private static final long MERGED = SHARED - 1;
 
     static final int MOST_OWN_RUNS = 512;
+
+    /** A flow with no backlog keeps a queue of its own beside the merged one, until that has this many runs. */
+    private static final int MOST_MODEST_RUNS = 128;
+
+    /** A flow is also light with one part in this many of the average backlog, up to a quantum. */
+    private static final int LIGHT_PARTS = 8;
 
     /** Counting every small frame would cost more than sending it. So they are sampled, this often in what a light flow may add. */
     private static final int SAMPLES_WHILE_LIGHT = 8;
@@ -152,16 +158,16 @@ final class SendQueue {
     }
 
     /** Chooses the queue for a frame. Without room for more runs, all flows share. */
-    long queueOf(Envelope envelope, boolean hasRoom) {
+    long queueOf(Envelope envelope, HeavyRuns.Room room) {
         if (!mustWait) {
             return SHARED;
         }
-        boolean isLight = addedByFlow.getOrDefault(envelope.flow(), 0L) <= lightCost;
+        boolean isLight = addedByFlow.getOrDefault(envelope.flow(), 0L) <= mostLightCost();
         long flow = isLight ? hotTargets.targetOf(envelope) : envelope.flow();
         if (isLight && flow == Names.NONE) {
             return SHARED;
         }
-        if (!hasRoom) {
+        if (room == HeavyRuns.Room.NONE) {
             isMixed = true;
             return SHARED;
         }
@@ -169,7 +175,7 @@ final class SendQueue {
         if (isLight) {
             hotTargets.join(flow, sequence);
         }
-        if (runs < MOST_OWN_RUNS && !own.containsKey(MERGED)) {
+        if ((runs < MOST_OWN_RUNS && !own.containsKey(MERGED)) || (room == HeavyRuns.Room.AMPLE && isModest(flow))) {
             return flow;
         }
         lastMerged.put(flow, sequence);
@@ -181,13 +187,13 @@ final class SendQueue {
     }
 
     /** Replaces everything with a stretch of frames. Those that are in no heavy run share. */
-    void restart(long firstSequence, long lastSequence, long allCost, List<HeavyRuns.Run> heavy, boolean hasRoom) {
+    void restart(long firstSequence, long lastSequence, long allCost, List<HeavyRuns.Run> heavy, HeavyRuns.Room room) {
         shared.runs.clear();
         own.clear();
         turns = null;
         cost = 0;
         runs = 0;
-        isMixed |= !hasRoom;
+        isMixed |= room == HeavyRuns.Room.NONE;
         long next = firstSequence;
         for (HeavyRuns.Run run : heavy) {
             if (next < run.firstSequence()) {
@@ -236,9 +242,10 @@ final class SendQueue {
         Run run = queue.runs.element();
         Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
         advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
-        shareCost += chunk.cost() / Math.max(1, addedByFlow.size() - hotTargets.joinedFlows());
+        shareCost += chunk.cost() / countedFlows();
         if (turns != null && isInTurn) {
-            turns.served(chunk.cost(), !named.runs.isEmpty());
+            int shares = id == MERGED ? Math.max(1, lastMerged.size()) : 1;
+            turns.served(Math.ceilDiv(chunk.cost(), shares), !named.runs.isEmpty());
         }
         removeIfEmpty(queue);
         return chunk;
@@ -287,10 +294,31 @@ final class SendQueue {
         return queue != null && firstSequence(queue) <= sequence;
     }
 
-    private long waitingCost(long flow) {
+    /** A link with a backlog stands still between grants. A steady flow that adds little beside the others' backlogs stays light meanwhile. */
+    private long mostLightCost() {
+        return Math.clamp((cost - shared.cost) / countedFlows() / LIGHT_PARTS, lightCost, quantum);
+    }
+
+    private int countedFlows() {
+        return Math.max(1, addedByFlow.size() - hotTargets.joinedFlows());
+    }
+
+    /** A flow stays merged for as long as it goes on sending. So one that has only had to wait for a moment must not be. */
+    private boolean isModest(long flow) {
+        Queue queue = own.get(flow);
+        return !isMerged(flow)
+                && (queue == null
+                        ? own.size() < MOST_OWN_RUNS
+                        : queue.cost <= quantum && queue.runs.size() < MOST_MODEST_RUNS);
+    }
+
+    private boolean isMerged(long flow) {
         Queue merged = own.get(MERGED);
-        boolean isMerged = merged != null && lastMerged.getOrDefault(flow, 0L) >= firstSequence(merged);
-        Queue queue = isMerged ? merged : own.get(flow);
+        return merged != null && lastMerged.getOrDefault(flow, 0L) >= firstSequence(merged);
+    }
+
+    private long waitingCost(long flow) {
+        Queue queue = own.get(isMerged(flow) ? MERGED : flow);
         return queue == null ? 0 : queue.cost;
     }
 

@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link with no room, on which each frame is a bundle of its own. */
 class SendQueueTest {
@@ -45,7 +44,7 @@ class SendQueueTest {
         int backlog = 200_000;
         flows.addAll(Collections.nCopies(backlog, 0L));
         long cost = backlog * bundle(1).costFrom(0);
-        queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), true);
+        queue.restart(1, backlog, cost, List.of(new HeavyRuns.Run(0, 1, backlog, cost)), HeavyRuns.Room.AMPLE);
         seal(Collections.nCopies(2000, 0L));
         seal(List.of(LIGHT_FLOW));
 
@@ -60,7 +59,6 @@ class SendQueueTest {
     }
 
     @Test
-    @ExpectedToFail(value = "past 512 runs, all heavy flows share one queue", withExceptions = AssertionError.class)
     void aModestFlowThatHasToWaitOnceGetsItsShareBesideManyHeavyOnes() {
         seal(LongStream.range(0, 20_000).mapToObj(frame -> frame % HEAVY_FLOWS).toList());
         seal(Collections.nCopies(100, LIGHT_FLOW));
@@ -73,6 +71,31 @@ class SendQueueTest {
         assertThat(taken).isLessThan(5_000);
     }
 
+    @Test
+    void aSteadyFlowStaysLightWhileALinkWithALongBacklogStandsStill() {
+        seal(Collections.nCopies(10_000, 0L));
+
+        LongStream.range(0, 200).forEach(_ -> seal(List.of(LIGHT_FLOW)));
+
+        LongStream.rangeClosed(10_001, 10_200)
+                .forEach(sequence -> assertThat(take(SendQueue.SHARED, false)).isEqualTo(sequence));
+    }
+
+    @Test
+    void flowsThatKeepTheirOwnQueuesDoNotCrowdOutTheMergedOnes() {
+        seal(LongStream.range(0, 20_000).mapToObj(frame -> frame % HEAVY_FLOWS).toList());
+        LongStream.range(0, 3_000).forEach(_ -> take(queue.next(), true));
+        seal(LongStream.range(0, 3_000)
+                .mapToObj(frame -> LIGHT_FLOW + frame / 300)
+                .toList());
+
+        long merged = LongStream.range(0, 2_000)
+                .filter(_ -> take(queue.next(), true) <= 20_000)
+                .count();
+
+        assertThat(merged).isBetween(800L, 1_200L);
+    }
+
     private void seal(List<Long> batch) {
         List<Envelope> envelopes = new ArrayList<>();
         for (long flow : batch) {
@@ -82,7 +105,7 @@ class SendQueueTest {
         queue.expect(envelopes, 0, 0, 0);
         for (Envelope envelope : envelopes) {
             flows.add(envelope.flow());
-            queue.add(queue.queueOf(envelope, true), bundle(flows.size()));
+            queue.add(queue.queueOf(envelope, HeavyRuns.Room.AMPLE), bundle(flows.size()));
         }
     }
 
