@@ -2,7 +2,6 @@ package dev.vatline.bench.crowd;
 
 import static dev.vatline.bench.load.BundledProgram.BENCH;
 
-import dev.vatline.api.Promise;
 import dev.vatline.bench.crowd.Member.Counts;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
@@ -16,9 +15,9 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.kernel.Census;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -41,7 +40,6 @@ public final class CrowdBench {
     private static final int CAPACITY_BATCHES = 400;
 
     private static final int CAPACITY_SECONDS = 6;
-    private static final int CALLS_UNDER_WAY = 4096;
 
     private final Settings settings;
     private final LocalCluster cluster;
@@ -99,8 +97,8 @@ public final class CrowdBench {
 
     private void overload() {
         int vats = settings.vats;
-        List<Member> accounts = create("account", vats, _ -> 0);
-        List<Member> payers = create("payer", vats, number -> 1 + number % (kernels - 1));
+        Members accounts = Members.create(client, "account", vats, _ -> 0);
+        Members payers = Members.create(client, "payer", vats, number -> 1 + number % (kernels - 1));
         progress.accept("finding the capacity");
         double capacity = IntStream.range(0, 3)
                 .mapToDouble(_ -> loop(
@@ -114,16 +112,12 @@ public final class CrowdBench {
         long periodMillis = Math.max(1, Math.round(1000.0 * chains * Member.BATCH_CALLS / (2 * capacity)));
         long rounds = Math.max(1, settings.length.toMillis() / periodMillis);
         long offered = chains * rounds * Member.BATCH_CALLS;
-        long before = sum(counts(payers), Counts::sent);
+        long before = sum(payers.counts(), Counts::sent);
         long startMillis = System.currentTimeMillis() + 1000 + vats / 5;
-        each(
+        payers.each(
                 chains,
-                chain -> payers.get(chain % vats)
-                        .offer(
-                                accounts.get(chain % vats),
-                                startMillis + chain * periodMillis / chains,
-                                periodMillis,
-                                rounds));
+                chain -> payers.get(chain)
+                        .offer(accounts.get(chain), startMillis + chain * periodMillis / chains, periodMillis, rounds));
         progress.accept("offering %.0f calls a second".formatted(2 * capacity));
         sleepUntil(startMillis);
         beside(() -> {
@@ -131,58 +125,79 @@ public final class CrowdBench {
             figures.put("unacknowledged_frames", (double) total(Census::unacknowledgedFrames));
             awaitSteps();
         });
-        long tookMillis = lastMillis(counts(payers)) - startMillis;
+        long tookMillis = lastMillis(payers.counts()) - startMillis;
         figures.checkEqual(before + offered, checkBooks(payers, accounts), "calls");
         figures.put("capacity_calls_per_s", capacity).put("goodput_share", 1000.0 * offered / tookMillis / capacity);
     }
 
     private void account() {
-        List<Member> accounts = create("account", 1, _ -> 0);
-        List<Member> payers = create("payer", settings.vats, number -> 1 + number % (kernels - 1));
+        Members accounts = Members.create(client, "account", 1, _ -> 0);
+        Members payers = Members.create(client, "payer", settings.vats, number -> 1 + number % (kernels - 1));
         progress.accept("warming up");
         var _ = loop(payers, accounts, settings.vats, settings.length);
         beside(() -> figures.put("calls_per_s", loop(payers, accounts, settings.vats, settings.length)));
         var _ = checkBooks(payers, accounts);
     }
 
+    /** One session could not hold a million references, so each kernel's sleepers have their own. */
     private void timers() {
+        ClientOptions options = cluster.clientOptions(cluster.regions().getFirst());
+        List<Client> clients = IntStream.range(0, kernels)
+                .mapToObj(kernel -> Client.connect(options.onKernel(kernel)))
+                .toList();
+        try {
+            timers(clients);
+        } finally {
+            clients.forEach(Client::abort);
+        }
+    }
+
+    private void timers(List<Client> clients) {
         long createdMillis = System.currentTimeMillis();
-        List<Member> sleepers = create("sleeper", settings.vats, number -> number % kernels);
-        List<Member> other = create("other", 1, _ -> 0);
-        // Setting a timer takes less time than creating its vat.
-        long dueMillis = 2 * System.currentTimeMillis() - createdMillis + 1000;
-        each(settings.vats, number -> sleepers.get(number).sleep(dueMillis));
-        each(1, _ -> other.getFirst().sleep(dueMillis + 100));
+        List<Members> sleepers = atOnce(
+                IntStream.range(0, kernels).boxed().toList(),
+                kernel -> Members.create(
+                        clients.get(kernel),
+                        "sleeper-" + kernel,
+                        Math.ceilDiv(settings.vats - kernel, kernels),
+                        _ -> kernel));
+        Members other = Members.create(client, "other", 1, _ -> 0);
+        long nowMillis = System.currentTimeMillis();
+        // Setting a timer takes less than half as long as creating its vat.
+        long dueMillis = nowMillis + (nowMillis - createdMillis) / 2 + 2000;
+        var _ = atOnce(sleepers, members -> members.sleep(dueMillis));
+        var _ = other.sleep(dueMillis + 100);
         figures.check(System.currentTimeMillis() < dueMillis, "the timers were due before all had been set");
         progress.accept("waiting for the timers");
         sleepUntil(dueMillis);
         beside(this::awaitSteps);
-        List<Counts> counts = counts(sleepers);
+        List<Counts> counts =
+                atOnce(sleepers, Members::counts).stream().flatMap(List::stream).toList();
         figures.check(
                 counts.stream().allMatch(each -> each.timers() == 1 && each.lastMillis() >= dueMillis),
                 "a timer fired early, twice or not at all");
-        figures.put("other_timer_late_ms", (double) (lastMillis(counts(other)) - dueMillis - 100))
+        figures.put("other_timer_late_ms", (double) (lastMillis(other.counts()) - dueMillis - 100))
                 .put("all_fired_s", (lastMillis(counts) - dueMillis) / 1000.0);
     }
 
     /** Returns the calls a second. */
-    private double loop(List<Member> payers, List<Member> accounts, int batches, Duration length) {
-        long before = sum(counts(accounts), Counts::deposits);
+    private double loop(Members payers, Members accounts, int batches, Duration length) {
+        long before = sum(accounts.counts(), Counts::deposits);
         long startMillis = System.currentTimeMillis();
         long untilMillis = startMillis + length.toMillis();
-        each(
-                batches,
-                batch -> payers.get(batch % payers.size()).loop(accounts.get(batch % accounts.size()), untilMillis));
+        payers.each(batches, batch -> payers.get(batch).loop(accounts.get(batch), untilMillis));
         sleepUntil(untilMillis);
         awaitSteps();
-        return 1000.0 * (sum(counts(accounts), Counts::deposits) - before) / (lastMillis(counts(payers)) - startMillis);
+        return 1000.0
+                * (sum(accounts.counts(), Counts::deposits) - before)
+                / (lastMillis(payers.counts()) - startMillis);
     }
 
-    private long checkBooks(List<Member> payers, List<Member> accounts) {
-        List<Counts> counts = counts(payers);
+    private long checkBooks(Members payers, Members accounts) {
+        List<Counts> counts = payers.counts();
         long sent = sum(counts, Counts::sent);
         figures.checkEqual(sent, sum(counts, Counts::answered), "answers");
-        figures.checkEqual(sent, sum(counts(accounts), Counts::deposits), "deposits");
+        figures.checkEqual(sent, sum(accounts.counts(), Counts::deposits), "deposits");
         return sent;
     }
 
@@ -199,25 +214,14 @@ public final class CrowdBench {
         return cluster.censuses().stream().mapToLong(count).sum();
     }
 
-    private List<Member> create(String prefix, int count, IntUnaryOperator kernel) {
-        return each(
-                count,
-                number -> Promise.of(client.create(
-                        prefix + "-" + number,
-                        Member.class,
-                        BENCH.blueprint(Member.Saved.class).onKernel(kernel.applyAsInt(number)))));
-    }
-
-    private List<Counts> counts(List<Member> members) {
-        return each(members.size(), number -> members.get(number).counts());
-    }
-
-    private <T> List<T> each(int count, IntFunction<Promise<T>> call) {
-        return Results.inWindow(
-                CALLS_UNDER_WAY,
-                IntStream.range(0, count).boxed().toList(),
-                call::apply,
-                result -> client.await(result, Results.PATIENCE));
+    private static <T, R> List<R> atOnce(List<T> items, Function<T, R> work) {
+        return items.stream()
+                .map(item -> CompletableFuture.supplyAsync(
+                        () -> work.apply(item), Thread.ofPlatform().daemon()::start))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
     }
 
     private static long sum(List<Counts> counts, ToLongFunction<Counts> part) {
