@@ -12,6 +12,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | A label in a c-list's entry, `Space.LABELS`, and the call `service.flush` | The kernel's version, or a client's connection's |
 | `Space.OWNED_FAILURES`, the frame `Failed`, an owner in `Unseen`, `Observe` or a watcher's ticket, and `Answer.repeated` | `Failures.ownerFor` gives no owner at 5. |
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
+| `Space.FENCE_NOTES`, and an entry's row without its fence | `FenceNotes.takeFence` |
 | `Space.CROWDED_ALARMS`, and the task `CROWD` | `Alarms.isCrowded` |
 | The change `Rate`, and a token with a rate | `TokenChanges.limit` |
 | A service's tables `places`, `placesOfLanes`, `lastServed` and `expiries`, and the call `service.deadline` | `CallQueue.makeReady`, `TurnServices.withDeadline` and `Lane.forward` |

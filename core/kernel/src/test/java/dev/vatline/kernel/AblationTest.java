@@ -29,6 +29,29 @@ class AblationTest {
         }
     }
 
+    /** The same, with the forms of the newest cluster version. */
+    public static final class SymptomAtNewestVersion implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.atNewestVersion(Plan.of(seed)).symptom();
+        }
+    }
+
+    @Test
+    void ifANewLeaderIgnoredTheNotesOfFencesCallsWouldOvertake() throws Exception {
+        assertCaught(SymptomAtNewestVersion.class, "order.FenceNotes$Mark", "giveTo", CodeBuilder::return_, "ORDER");
+    }
+
+    @Test
+    void ifANotedEntryCouldLeaveMemoryCallsWouldOvertake() throws Exception {
+        assertCaught(
+                SymptomAtNewestVersion.class,
+                "store.Table",
+                "isNeeded",
+                code -> code.iconst_0().ireturn(),
+                "ORDER");
+    }
+
     @Test
     void withoutFencesCallsOvertake() throws Exception {
         assertCaught(

@@ -116,6 +116,16 @@ class RandomRunsTest {
                         .isEqualTo(RandomRun.of(plan, 100_000).history()));
     }
 
+    @Test
+    void aKernelThatRereadsItsRowsAndNotesDoesWhatOneThatRemembersThemDoesAtTheNewestVersion() {
+        LongStream.range(0, SEEDS / 20)
+                .parallel()
+                .mapToObj(Plan::of)
+                .forEach(plan -> assertThat(RandomRun.atNewestVersion(plan, 0).history())
+                        .as(plan.toString())
+                        .isEqualTo(RandomRun.atNewestVersion(plan, 100_000).history()));
+    }
+
     /** Any run may pass with a slow leak of entries that all go in the end. A long one shows whether they pile up. */
     @Test
     void tablesFollowWhatIsLiveAndNotWhatHasHappened() {

@@ -117,6 +117,7 @@ public final class GraphScan {
                     CUT_SWEEPS,
                     SAVED_SIZES,
                     SIZE_NOTES,
+                    FENCE_NOTES,
                     ABANDONED,
                     STRANDED,
                     UNREPORTED,

@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -41,6 +42,7 @@ public final class CLists {
     private final Store store;
     private final Handles handles;
     private final Table<Entry> entries;
+    private final FenceNotes fences;
     private final Table<Sizes> sizes;
     private final Deque<Key> doubtful = new ArrayDeque<>();
     private long objects;
@@ -49,10 +51,12 @@ public final class CLists {
     /** The unresolved promises that have no row, since a step stands for each. */
     private long implied;
 
-    public CLists(Store store, Handles handles) {
+    public CLists(Store store, Links links, Handles handles) {
         this.store = store;
         this.handles = handles;
         entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry);
+        fences = new FenceNotes(store, links, entries);
+        entries.attach(fences);
         labels = new Labels(store, entries);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
@@ -168,8 +172,9 @@ public final class CLists {
         return new Sizes(objects, entries.size() + implied - objects - settled, settled);
     }
 
-    /** Stores the sizes. */
+    /** Stores the sizes and the fences. No entry may change between this and the flush. */
     public void seal() {
+        fences.seal();
         if (!sizes().equals(storedSizes())) {
             sizes.put(0, 0, sizes());
         }
@@ -207,6 +212,7 @@ public final class CLists {
     void remove(long holder, Entry entry) {
         labels.remove(holder, entry);
         entries.remove(holder, entry.handle.name);
+        fences.forget(holder, entry);
         objects -= Names.isPromise(entry.handle.name) ? 0 : 1;
         if (entry.outcome != null) {
             settled--;
@@ -217,6 +223,9 @@ public final class CLists {
     /** Replaces or removes an entry of a vat that does not run here. Nothing else changes with it. */
     void putCopy(long vat, long name, @Nullable Entry entry) {
         Entry before = entries.remove(vat, name);
+        if (before != null) {
+            fences.forget(vat, before);
+        }
         count(before, -1);
         labels.replaceCopy(vat, before, entry);
         if (entry != null) {

@@ -108,6 +108,15 @@ public final class Entry {
     /** Why a labelled reference is broken, as far as its vat has heard. */
     Outcome.@Nullable Failure labelBreak;
 
+    /** These four are for {@link FenceNotes}, and are not stored. The number of the last note that has its fence. */
+    long note;
+
+    /** What its row holds, if that is small and has no fence. */
+    byte @Nullable [] storedRow;
+
+    boolean isFenceApart;
+    boolean isFenceOverdue;
+
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;
 
@@ -234,7 +243,11 @@ public final class Entry {
     }
 
     void write(Encoder out) {
-        handle.write(out);
+        write(out, true);
+    }
+
+    void write(Encoder out, boolean hasFence) {
+        handle.write(out, hasFence);
         out.number(mentions).number(lastFrame).number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0));
         if (label != null) {
             out.number(LABEL_FOLLOWS).number(label.high()).number(label.low());

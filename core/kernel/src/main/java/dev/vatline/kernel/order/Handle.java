@@ -70,6 +70,21 @@ public final class Handle {
         return Fence.with(others, latest);
     }
 
+    long latest() {
+        return latest;
+    }
+
+    boolean hasPositions() {
+        return (latest | aside) != Position.NONE || others.length > 0;
+    }
+
+    /** Whether it follows nothing but {@link #latest} and {@link #aside}, and a kernel sent those. */
+    boolean followsOnlyOwn(int kernel) {
+        return others.length == 0
+                && (latest == Position.NONE || Position.sender(latest) == kernel)
+                && (aside == Position.NONE || Position.sender(aside) == kernel);
+    }
+
     void setFence(long[] fence) {
         others = fence;
         latest = Position.NONE;
@@ -117,7 +132,12 @@ public final class Handle {
     }
 
     void write(Encoder out) {
-        out.name(name).number(home).names(fence()).number(weight).name(aside).name(refill);
+        write(out, true);
+    }
+
+    void write(Encoder out, boolean hasFence) {
+        out.name(name).number(home).names(hasFence ? fence() : Fence.NONE).number(weight);
+        out.name(hasFence ? aside : Position.NONE).name(refill);
     }
 
     static Handle read(Decoder in) {

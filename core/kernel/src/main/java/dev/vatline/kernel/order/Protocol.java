@@ -74,7 +74,7 @@ public final class Protocol {
         heapClaims = new HeapClaims(store, settings.caps(), agenda, alarms);
         gate.lacksHeap = heapClaims::putsOff;
         handles = new Handles(store, links, abandonments, aliases, homes, exports);
-        clists = new CLists(store, handles);
+        clists = new CLists(store, links, handles);
         lateCharges = new LateCharges(store, settings.caps(), links);
         transit = new Transit(store, settings.caps(), handles, lateCharges);
         unseen = new UnseenResults(links, handles, failures);

@@ -64,7 +64,7 @@ public sealed class Tally permits Survey {
         Space.DEPARTED_OBJECTS.forEach(rows, (key, _) -> departed.add(key.major()));
         Space.EXPORTS.forEach(rows, (key, in) -> count(key.major(), Export.read(in)));
         Space.PLACES.forEach(rows, (key, in) -> count(key.major(), Place.read(in)));
-        Space.ENTRIES.forEach(rows, (key, in) -> count(key, Entry.read(in)));
+        FenceNotes.forEachEntry(rows, this::count);
         Space.HELD.forEach(rows, (_, in) -> {
             if (Frame.read(in) instanceof Call call) {
                 waiting(call);

@@ -81,11 +81,14 @@ final class Slots<V> {
 
     /** Adds a slot for a key that has none. */
     Slot<V> add(long major, long minor) {
+        return add(new Slot<>(major, minor));
+    }
+
+    Slot<V> add(Slot<V> slot) {
         if (++size > buckets.length / BUCKETS_FOR_A_SLOT) {
             rehash(buckets.length * 2);
         }
         mostSize = Math.max(mostSize, size);
-        Slot<V> slot = new Slot<>(major, minor);
         link(slot);
         return slot;
     }

@@ -172,7 +172,9 @@ public enum Space {
     /** (sender and receiver, last sequence number): the first of an earlier stretch that was skipped on that link. From version 6 on. */
     OLD_SKIPS(85),
     /** (deadline, id): the alarm of a line of timers, for a time that is crowded. From version 6 on. */
-    CROWDED_ALARMS(86);
+    CROWDED_ALARMS(86),
+    /** (number, this kernel): the fences that one batch's sends left, which their entries' rows lack. From version 6 on. */
+    FENCE_NOTES(88);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

@@ -122,7 +122,7 @@ public final class Store {
     /** Has the next flush write a table's row again. */
     public void rewrite(byte[] row) {
         Key key = Key.of(row);
-        var _ = tableOf(Space.of(row)).edit(key.major(), key.minor());
+        tableOf(Space.of(row)).rewrite(key);
     }
 
     /** Opens the one table of a space. */

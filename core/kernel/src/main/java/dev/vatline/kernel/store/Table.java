@@ -25,6 +25,26 @@ public final class Table<V> {
     /** See {@link #withUsualForms}. */
     public static final int UNUSUAL = 0;
 
+    /** In place of a usual form: the row must be written, though its value is the same. */
+    private static final byte OUTDATED = -1;
+
+    /** Stores a part of some rows elsewhere. */
+    public interface Sidecar<V> {
+        /** Completes a value that has just been read from its row. */
+        void loaded(long major, long minor, V value);
+
+        /** Writes what is left for the row. */
+        void writeRow(V value, Encoder out);
+
+        /** Whether a value must stay in memory. Only small ones may. */
+        boolean isNeeded(V value);
+    }
+
+    /** Looks at a row that has been added or edited. */
+    public interface ChangeTest<V> {
+        boolean isAsStored(long major, long minor, V value);
+    }
+
     private final Store store;
     private final Space space;
     private final byte[] lentKey;
@@ -45,6 +65,8 @@ public final class Table<V> {
     private @Nullable EvictedKeys evictedKeys;
 
     private @Nullable ToIntFunction<V> usualForms;
+    private @Nullable Sidecar<V> sidecar;
+    private BiConsumer<V, Encoder> rowWriter;
     private long size;
     private long cachedSize;
     private long cachedBytes;
@@ -64,6 +86,7 @@ public final class Table<V> {
         blobBytes = store.blobBytes(space);
         this.size = size;
         this.writer = writer;
+        this.rowWriter = writer;
         this.reader = reader;
     }
 
@@ -75,6 +98,34 @@ public final class Table<V> {
     public Table<V> withUsualForms(ToIntFunction<V> forms) {
         usualForms = forms;
         return this;
+    }
+
+    public void attach(Sidecar<V> added) {
+        sidecar = added;
+        rowWriter = added::writeRow;
+    }
+
+    /** Shows a test each row that the next flush would write, and has that flush leave out those which pass. */
+    public void leaveOut(ChangeTest<V> test) {
+        for (int index = 0; index < dirty.size(); index++) {
+            Slot<V> slot = dirty.get(index);
+            if (slot != null
+                    && slot.value != null
+                    && test.isAsStored(slot.major, slot.minor, slot.value)
+                    && slot.usualForm != OUTDATED) {
+                slot.dirtyIndex = Slot.CLEAN;
+                dirty.set(index, null);
+            }
+        }
+    }
+
+    /** Has the next flush write a row again, if it is there. */
+    void rewrite(Key key) {
+        Slot<V> slot = find(key.major(), key.minor());
+        if (slot != null) {
+            slot.usualForm = OUTDATED;
+            markDirty(slot);
+        }
     }
 
     public long size() {
@@ -244,13 +295,32 @@ public final class Table<V> {
         addedOrRemoved = null;
         isListed = false;
         for (Slot<V> unused : newcomers.takeUnused(store.timeMillis())) {
-            cache.remove(unused);
-            noteEvicted(unused, cachedRows);
+            if (!isNeeded(unused)) {
+                cache.remove(unused);
+                noteEvicted(unused, cachedRows);
+            }
         }
-        while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
-            noteEvicted(cache.evict(), cachedRows);
-        }
+        evictDownTo(cachedRows);
         cache.trim();
+    }
+
+    /** Needed rows come on top. */
+    private void evictDownTo(int cachedRows) {
+        List<Slot<V>> needed = new ArrayList<>(0);
+        for (long most = cachedRows; cachedSize > most || cachedBytes > most * USUAL_ROW_BYTES; ) {
+            Slot<V> slot = cache.evict();
+            if (isNeeded(slot)) {
+                needed.add(slot);
+                most++;
+            } else {
+                noteEvicted(slot, cachedRows);
+            }
+        }
+        needed.forEach(cache::add);
+    }
+
+    private boolean isNeeded(Slot<V> slot) {
+        return sidecar != null && sidecar.isNeeded(Objects.requireNonNull(slot.value));
     }
 
     private void noteEvicted(Slot<V> slot, int cachedRows) {
@@ -331,6 +401,9 @@ public final class Table<V> {
         }
         noteNotEvicted(major, minor);
         V value = store.blobs.decode(bytes, reader);
+        if (sidecar != null) {
+            sidecar.loaded(major, minor, value);
+        }
         Slot<V> slot = cache.add(major, minor);
         slot.value = value;
         slot.isStored = true;
@@ -380,7 +453,7 @@ public final class Table<V> {
                 return;
             }
             slot.usualForm = form;
-            Encoder row = store.blobs.encode(value, writer, blobBytes);
+            Encoder row = store.blobs.encode(value, rowWriter, blobBytes);
             int rowBytes = row.size();
             store.rows().writeLent(Key.fill(lentKey, slot.major, slot.minor), row, !slot.isStored);
             noteStored(slot, rowBytes, store.blobs.takeMentions());

@@ -86,7 +86,11 @@ public final class RandomRun {
     }
 
     public static RandomRun atNewestVersion(Plan plan) {
-        RandomRun run = new RandomRun(plan, plan.seed() % 2 == 0 ? 0 : 1000);
+        return atNewestVersion(plan, plan.seed() % 2 == 0 ? 0 : 1000);
+    }
+
+    public static RandomRun atNewestVersion(Plan plan, int cachedRows) {
+        RandomRun run = new RandomRun(plan, cachedRows);
         run.rig.raiseVersion();
         return played(run);
     }

@@ -25,7 +25,7 @@ class PeakCostTest {
         assertThat(after.calls() - before.calls()).isGreaterThan(9_000);
         assertAtMost(34, "lookups", before, after, Counts::lookups);
         assertAtMost(0.25, "reads", before, after, Counts::reads);
-        assertAtMost(6.1, "writes", before, after, Counts::writes);
+        assertAtMost(5.3, "writes", before, after, Counts::writes);
     }
 
     private static void assertAtMost(
@@ -45,7 +45,8 @@ class PeakCostTest {
                         Space.ENTRY_COUNTS,
                         Space.ARRIVALS,
                         Space.LINGERING_SPANS,
-                        Space.SIZE_NOTES));
+                        Space.SIZE_NOTES,
+                        Space.FENCE_NOTES));
         perCall.values().removeIf(count -> count == 0);
         assertThat(perCall.values().stream().mapToDouble(count -> count).sum())
                 .as("%s %s", what, perCall)

@@ -1,0 +1,46 @@
+# Notes of fences
+
+**Problem.** Every send changes its entry's fence, so it wrote that entry on three replicas, and into their next checkpoints. That was a fifth of a dense call's writes, and the largest single step that [was left](missed-processor-aims.md#the-steps-that-are-left).
+The fence matters only until its frame has passed, which takes a round trip.
+
+## The rule
+
+From version 6, the row of an object's entry has none of its own kernel's positions. Each batch writes one **note**, with a mark for each entry that it changed: the holder, the name, the home and two sequence numbers.
+An entry is its row and its latest mark. If the rest of the entry encodes as it did, no row is written.
+
+- Notes go oldest first, in the batch in which all their positions are known to have passed.
+- A note also goes after two seconds, or when there are over 8,192 marks. Its entries that still wait are then written whole, as they always were. So a dead peer costs no memory.
+- An entry that is removed or written whole gets an empty mark, if a note has it.
+- An entry that a note has stays in memory. A new leader only reads the notes, and applies a mark when it first loads that entry.
+
+**Why order holds.** A row and its note commit together. Deleting a note loses only what a handle may prune at any time, and the link's row that proves it is in that batch or an earlier one.
+A survey applies the notes to the rows that it reads. A move reads whole entries through the table. The search for cycles asks only whether a position's sender is absent from the cut, which the scanned kernel never is.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Derive fences from the outboxes, with no note | A bundle names no holder, and it is deleted when it is acknowledged. Its frames may wait at the gate for long after that. |
+| After a takeover, have every entry follow its link's last frame | Frames pass out of order, so that one says nothing of the others. |
+| Leave the old positions in the row, and note only the new ones | A stranded position could come back after a renewal. A row with no position has no such case. |
+| Write an entry when it leaves the cache, and keep none in memory | A vat's saved size, and so its quota, would depend on the cache. |
+| Tell an unchanged row by a number made of its fields | Built first. A field that was added to entries on the same day would have been lost without a word. Comparing the encodings cannot miss one. |
+
+## What it saved
+
+`SimulatedPeak` with three spread replicas and 1,000 vats a node, [in one process](cheaper-turns.md#method):
+
+| For a call | Before | After |
+|---|---|---|
+| Writes | 6.41 | 5.61 |
+| Of those, entries | 1.32 | 0.48 |
+| Notes | | 0.05 |
+| The kernels, µs, in two rounds | 27.1, 33.8 | 26.4, 33.1 |
+| With followers, checkpoints and the simulator | 36.7, 49.6 | 36.6, 46.0 |
+
+The entries that are left belong to hand-overs, which change a weight, and to resolvers.
+
+## Tests
+
+`FenceNotesTest` crashes and moves a sender whose frame cannot pass. In `AblationTest`, random runs break the order if a new leader ignores the notes, or if a noted entry may leave memory.
+`PeakCostTest` now allows 5.3 writes in place of 6.1, and leaves the notes out with the other rows that each batch has.
