@@ -171,6 +171,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Holders' rights](holders-rights.md) | Why a holder's rights only widen, and outlive its tokens |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Trials](trials.md) | Upgrading only some vats, and when two versions can run side by side |
+| [Rounds](rounds.md) | Calling or migrating every vat exactly once |
 | [Upgrades that prove](upgrades-that-prove.md) | Swapped parameters, results, constructors' work, and first values without line numbers |
 | [A smaller runtime](smaller-runtime.md) | Giving a host's messages straight to its parts, and which similar checks must both stay |
 | [A smaller node](smaller-node.md) | Encoding rare messages by their types, what that costs, and what founding and merges still need |

@@ -31,6 +31,6 @@ It cannot see a call that is put together from texts, or what another program pa
 
 ## How it is checked
 
-`VersionTraffic` is in one random run of six. It changes a program's trial all the time, while the vats call each other, move and are paused. Each turn must have the version of a change that was current between its call and its answer,
+`VersionTraffic` is in one random run of six that it can judge. It changes a program's trial all the time, while the vats call each other, move and are paused. Each turn must have the version of a change that was current between its call and its answer,
 and no vat may go back to an earlier change. `VersionRunsTest` shows that the runs fail if a trial covers no vat. They also fail if a moved vat forgets the trial that is staged, but only in a rare seed, so `TrialTest` aims at that.
 `CoexistenceTest` has 23 edits, of which 16 are refused.

@@ -30,8 +30,14 @@ import picocli.CommandLine.Parameters;
 /** Creates, lists, moves and ends named vats. With no subcommand, it shows their sizes. */
 @Command(
         name = "vats",
-        description = "Show the sizes and backlogs of vats and clients, or create, list, move and end vats.",
-        subcommands = {VatsCommand.Create.class, VatsCommand.ListSome.class, MoveCommand.class, VatsCommand.End.class})
+        description = "Show the sizes and backlogs of vats and clients, or create, list, call, move and end vats.",
+        subcommands = {
+            VatsCommand.Create.class,
+            VatsCommand.ListSome.class,
+            EachCommand.class,
+            MoveCommand.class,
+            VatsCommand.End.class
+        })
 public final class VatsCommand extends VatSizesCommand {
     private static final int PAGE = 1000;
 

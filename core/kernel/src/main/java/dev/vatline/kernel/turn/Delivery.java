@@ -229,6 +229,14 @@ public interface Delivery {
         return false;
     }
 
+    /** One of a vat's objects. A large state is not in memory. */
+    record SavedObject(long name, Value state) {}
+
+    /** Up to {@code limit} of the vat's objects with higher names, in order. The turn may call them. */
+    default List<SavedObject> objects(long after, int limit) {
+        return List.of();
+    }
+
     /** For a host alone: up to {@code limit} of its kernel's vats with higher ids, in order. It may pass their roots on. */
     default List<Resident> residents(long afterId, int limit) {
         return List.of();

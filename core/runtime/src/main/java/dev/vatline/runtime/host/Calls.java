@@ -19,6 +19,8 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ProgramVersion;
+import dev.vatline.values.directory.RoundProgress;
+import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.values.directory.TrialRequest;
 import dev.vatline.values.topic.Batch;
 import dev.vatline.values.topic.Story;
@@ -240,6 +242,18 @@ interface Calls {
 
         /** At a kernel that runs the program, which keeps it in case the program's shard is lost. */
         Promise<Void> keepHistory(String program, Schema history);
+    }
+
+    /** At the shard of a round's name, from cluster version 6. */
+    interface OfRounds {
+        Promise<Void> openOwnRound(RoundRequest request);
+
+        Promise<RoundProgress> advanceOwnRound(String name, int count);
+
+        Promise<List<RoundProgress.Straggler>> stragglersOfOwnRound(String name, String after);
+
+        /** At every shard. */
+        Promise<List<RoundProgress>> listRoundsOfShard();
     }
 
     interface OfStoredVersions {

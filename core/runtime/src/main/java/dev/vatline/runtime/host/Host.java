@@ -30,5 +30,6 @@ interface Host
                 Calls.OfTopicFeeder,
                 Calls.OfHistoryIndex,
                 Calls.OfRegistry,
+                Calls.OfRounds,
                 Calls.OfStoredVersions,
                 Calls.OfRelisting {}

@@ -26,5 +26,6 @@ interface HostSteps
                 Steps.OfTopicFeeder,
                 Steps.OfHistoryIndex,
                 Steps.OfRegistry,
+                Steps.OfRounds,
                 Steps.OfStoredVersions,
                 Steps.OfRelisting {}

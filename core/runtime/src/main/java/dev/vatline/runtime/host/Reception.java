@@ -21,6 +21,8 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.ProgramVersion;
+import dev.vatline.values.directory.RoundProgress;
+import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.values.directory.ShownNames;
 import dev.vatline.values.directory.TrialRequest;
 import dev.vatline.values.service.ServiceInfo;
@@ -153,6 +155,52 @@ record Reception(
         requireVersionSix("histories");
         String counted = Requester.Story.shorten(key);
         return hosts.shardOf(counted).readStory(counted, rest);
+    }
+
+    @Override
+    public Promise<Void> openRound(RoundRequest request) {
+        Host shard = shardOfRound(request.name(), Role.DEPLOY);
+        Refusals.checkPatterns(List.of(request.vats()));
+        if (request.fingerprint().length() > KeyedCalls.KEY_CHARS) {
+            throw new Refusal("a fingerprint has up to " + KeyedCalls.KEY_CHARS + " characters");
+        }
+        String what = request.message()
+                .map(it -> Values.quote(Values.methodOf(it.unpack(hosts.scope()))))
+                .orElse("migrations");
+        return audited(
+                "each",
+                request.vats(),
+                what + ", as " + request.name(),
+                shard.openOwnRound(request),
+                HostSteps::auditEnd);
+    }
+
+    @Override
+    public Promise<RoundProgress> advanceRound(String name, int count) {
+        Host shard = shardOfRound(name, Role.DEPLOY);
+        if (count < 0 || count > RoundRequest.MOST_AT_ONCE) {
+            throw new Refusal("a round goes on by up to " + RoundRequest.MOST_AT_ONCE + " vats at once, not " + count);
+        }
+        return shard.advanceOwnRound(name, count);
+    }
+
+    @Override
+    public Promise<List<RoundProgress.Straggler>> stragglers(String round, String after) {
+        return shardOfRound(round, Role.OBSERVE).stragglersOfOwnRound(round, after);
+    }
+
+    @Override
+    public Promise<List<Promise<List<RoundProgress>>>> rounds() {
+        require(Role.OBSERVE, "list rounds");
+        requireVersionSix("rounds");
+        return Promise.of(hosts.askEveryShard(Host::listRoundsOfShard));
+    }
+
+    private Host shardOfRound(String name, Role role) {
+        require(role, "use rounds");
+        requireVersionSix("rounds");
+        Refusals.checkName("round", name);
+        return hosts.shardOf(name);
     }
 
     private void requireVersionSix(String feature) {

@@ -12,6 +12,7 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.RoundProgress;
 import dev.vatline.values.directory.TrialRequest;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +190,14 @@ interface Steps {
         Promise<ProgramInfo> recordsSwitched(String program, List<Promise<Void>> pushes);
 
         Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
+    }
+
+    interface OfRounds {
+        Promise<RoundProgress> listAgain(String name, int count);
+
+        Promise<RoundProgress> callPage(String name, String after, int count, Promise<List<Directory.Entry>> page);
+
+        void roundAnswered(Rounds.Callee callee, Promise<?> result);
     }
 
     interface OfStoredVersions {

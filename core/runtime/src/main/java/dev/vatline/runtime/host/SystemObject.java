@@ -22,6 +22,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
             new Job(ProgramsJob.class, ProgramsJob.PARTS),
             new Job(RegistryJob.class, RegistryJob.PARTS),
             new Job(TopicsJob.class, TopicsJob.PARTS),
+            new Job(RoundsJob.class, RoundsJob.PARTS),
             new Job(AuditJob.class, AuditJob.PARTS));
 
     /** By name, which is all that a row's key says of its table. Two tables with one name fail here. */

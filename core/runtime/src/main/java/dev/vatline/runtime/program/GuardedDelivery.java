@@ -73,6 +73,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public List<SavedObject> objects(long after, int limit) {
+        return read(() -> kernel.objects(after, limit));
+    }
+
+    @Override
     public List<Resident> residents(long afterId, int limit) {
         return read(() -> kernel.residents(afterId, limit));
     }

@@ -15,6 +15,7 @@ import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,10 +153,7 @@ public final class SavedState {
         }
         AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
         in.nextItem();
-        ObjectType type = unchecked == null
-                ? code.typeAt(in)
-                : ObjectType.of(code.durableClass(unchecked.savedNames().getOrDefault(in.text(), in.text())));
-        LiveObject object = withHeader(name, type, in.nextValue(Scalar.ANY));
+        LiveObject object = withHeader(name, typeAt(in, code, unchecked), in.nextValue(Scalar.ANY));
         if (in.nextItem() && !in.isNull()) {
 
             in.onUnknown(scope.kept());
@@ -163,6 +161,34 @@ public final class SavedState {
             SavedFields.read(in, object, unchecked, scope);
         }
         return object;
+    }
+
+    /** Whether an object is in an earlier form of its class, or is too large to look at. It runs none of the object's code. */
+    static boolean mayNeedMigration(Value state, Code code, TurnScope scope) {
+        if (!state.isInMemory()) {
+            return true;
+        }
+        ValueReader in = ValueReader.open(state, scope);
+        in.startList();
+        AdoptedClasses unchecked = Objects.equals(in.nextValue(Scalar.INT), VERSION) ? scope.adopter() : null;
+        in.nextItem();
+        ObjectType type;
+        try {
+            type = typeAt(in, code, unchecked);
+        } catch (ValueException _) {
+            // Its class has been removed, with its migrations.
+            return false;
+        }
+        in.nextValue(Scalar.ANY);
+        in.nextItem();
+        in.startFields();
+        return in.form() < type.form();
+    }
+
+    private static ObjectType typeAt(ValueReader in, Code code, @Nullable AdoptedClasses unchecked) {
+        return unchecked == null
+                ? code.typeAt(in)
+                : ObjectType.of(code.durableClass(unchecked.savedNames().getOrDefault(in.text(), in.text())));
     }
 
     @SuppressWarnings("unchecked")

@@ -209,6 +209,18 @@ public interface FrontDesk extends Remote {
     /** Stops refusing, with {@code KeyLost}, the keys and sessions that abandoned kernels may have had. */
     Promise<Void> forgetLostKeys();
 
+    /** Makes a round, unless the same one has that name. It calls no vat yet. This and the next three need cluster version 6. */
+    Promise<Void> openRound(RoundRequest request);
+
+    /** Sends a round's message to up to {@code count} more vats, and does not wait for their answers. */
+    Promise<RoundProgress> advanceRound(String name, int count);
+
+    /** Some of those whose vats' names come after this one, or none if there are no more. */
+    Promise<List<RoundProgress.Straggler>> stragglers(String round, String after);
+
+    /** Those of each shard. */
+    Promise<List<Promise<List<RoundProgress>>>> rounds();
+
     /** A service that reads a topic. */
     record Subscription(String topic, String subscriber) {}
 

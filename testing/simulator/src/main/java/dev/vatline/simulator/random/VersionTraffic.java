@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** A program is upgraded for some vats, for others, for all, and back, while its vats call each other, move and are paused. */
+/** A program is upgraded for some vats, for others, for all, and back, while its vats call each other, move, are paused and get rounds. */
 final class VersionTraffic {
     private static final List<String> VATS = List.of("teller/a1", "teller/a2", "teller/b1", "teller/b2");
     private static final List<String> PREFIXES = List.of("teller/a", "teller/a1", "teller/b", "teller/");
@@ -36,6 +36,7 @@ final class VersionTraffic {
     private final Client client;
     private final List<Teller> vats;
     private final Function<MetadataChange, CompletableFuture<Void>> amend;
+    private final RoundTraffic rounds;
     private final VersionLedger ledger = new VersionLedger();
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
@@ -52,6 +53,7 @@ final class VersionTraffic {
         dice = new SplittableRandom(setting.seed() * 101);
         kernels = world.kernelIds();
         client = world.clientProcess("upgrading", "east", options).client();
+        rounds = new RoundTraffic(world, client, dice);
         client.await(deploy(1, Intent.DEPLOY));
         vats = VATS.stream()
                 .map(name -> client.await(client.create(name, Teller.class, TellerJars.TELLER)))
@@ -66,6 +68,7 @@ final class VersionTraffic {
     void finish() {
         isFinishing = true;
         awaitAll();
+        rounds.finish(VATS);
         vats.forEach(vat -> tour(vat, vat));
         awaitAll();
         Optional<String> violation = ledger.violation();
@@ -102,6 +105,8 @@ final class VersionTraffic {
             pause = amend.apply(new MetadataChange.Pause(paused, true))
                     .thenCompose(_ -> amend.apply(new MetadataChange.Pause(paused, false)));
             unfinished.add(pause);
+        } else if (choice == 5) {
+            unfinished.add(rounds.act());
         } else if (choice > 14) {
             // Another checker judges whether a move may fail.
             Move move = Move.to(anyOf(VATS), anyOf(kernels), Move.Authority.FORCED);

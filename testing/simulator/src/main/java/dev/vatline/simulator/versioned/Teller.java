@@ -13,4 +13,8 @@ public interface Teller extends Remote {
     Promise<List<Visit>> tour(Teller next);
 
     Promise<Visit> visit();
+
+    void mark(String round);
+
+    Promise<List<String>> marks();
 }

@@ -2,12 +2,14 @@ package dev.vatline.simulator.versioned;
 
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import java.util.ArrayList;
 import java.util.List;
 
 final class TellerVat extends Durable<TellerSteps> implements Teller, TellerSteps {
     /** {@link TellerJars} writes each version's number over this. */
     static final String VERSION = "+00000000";
 
+    private final List<String> marks = new ArrayList<>();
     private long visits;
 
     @Override
@@ -20,6 +22,16 @@ final class TellerVat extends Durable<TellerSteps> implements Teller, TellerStep
     @Override
     public Promise<Visit> visit() {
         return Promise.of(new Visit(vatName(), ++visits, Integer.parseInt(VERSION)));
+    }
+
+    @Override
+    public void mark(String round) {
+        marks.add(round);
+    }
+
+    @Override
+    public Promise<List<String>> marks() {
+        return Promise.of(marks);
     }
 
     @Override

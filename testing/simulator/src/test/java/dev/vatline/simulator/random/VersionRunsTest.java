@@ -40,6 +40,19 @@ class VersionRunsTest {
                 .isTrue();
     }
 
+    @Test
+    void theRunsFailIfTwoRequestsCanBothCallOnePageOfARound() throws ReflectiveOperationException {
+        LongFunction<String> without = new Ablation(
+                        "dev.vatline.runtime.host.Rounds",
+                        "isOvertaken",
+                        code -> code.iconst_0().ireturn())
+                .copyOf(Symptom.class);
+        assertThat(LongStream.rangeClosed(1, SEEDS)
+                        .mapToObj(without)
+                        .anyMatch(found -> found.contains("each vat once")))
+                .isTrue();
+    }
+
     private static Verdict run(long seed) {
         return RandomRun.of(
                 (seed % 2 == 0 ? Setting.spread(seed) : Setting.of(seed, OptionalInt.empty())).withVersions());
