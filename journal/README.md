@@ -229,6 +229,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Earlier figures](earlier-figures.md) | Figures from the builds between that release and b6096cf1, and earlier series against each release |
 | [The aims for a chain's tail](missed-tail-aims.md) | Each aim's figure, and for a miss its cause and what was tried |
 | [Scale](scale.md) | From 9 processes to 600 real machines |
+| [Where the time goes](where-the-time-goes.md) | The whole peak in the safe configuration beside its limit, machine by machine |
 | [Thirty machines](thirty-machines.md) | Where the whole peak's slowest chains waited, on two cores and on eight |
 | [Thirty machines, running ahead](thirty-machines-running-ahead.md) | The whole peak in the safe configuration, beside 0.5.0 and a bare relay |
 | [The layout](layout.md) | Grouped modules, names, a node's class path and the quick tests |
