@@ -11,7 +11,7 @@ The second fall was in opening files. Every table had 4 MiB, 512 stayed open, an
 | Change | Why so |
 |---|---|
 | Each deeper level's tables are four times as large | The first levels keep 4 MiB, so a small kernel's compactions need [little room](checkpoints.md). At 1.5 GB a replica has 123 files. |
-| Open files are a sixteenth of the process's limit | The limit is per database, and a node has about nine. |
+| Open files are a fortieth of the process's limit, and at least 512 | That is for each database. A node has about ten, and its sockets may take three quarters of the limit. |
 | The cache is an eighth of the heap, and at least 64 MiB | The machine's memory would be wrong for several nodes on one machine. A node with 512 MiB is as before. |
 
 ## Waiting

@@ -144,6 +144,9 @@ public interface Kernel {
      */
     void askToMove(long vat, int kernel);
 
+    /** Whether so few moves are under way, and of such small vats, that one more may be asked for. */
+    boolean hasRoomToMove();
+
     /** Asks the directory to move a few more of this kernel's vats to some of these kernels, since it is to be retired. */
     void askToEmpty(List<Integer> targets);
 

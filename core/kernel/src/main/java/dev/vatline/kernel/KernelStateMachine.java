@@ -351,7 +351,15 @@ final class KernelStateMachine implements Kernel {
 
     @Override
     public void askToMove(long vat, int kernel) {
-        var _ = hosting.moving.ask(vat, kernel);
+        hosting.window.ask(vat, kernel, steadyMillis);
+    }
+
+    @Override
+    public boolean hasRoomToMove() {
+        if (hosting.window.room() <= 0) {
+            hosting.window.review(steadyMillis);
+        }
+        return hosting.window.room() > 0;
     }
 
     @Override

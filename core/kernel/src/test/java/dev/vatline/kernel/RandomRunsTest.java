@@ -49,6 +49,14 @@ class RandomRunsTest {
                 .forEach(seed -> passed(Plan.of(seed).withMoves()));
     }
 
+    @Test
+    void everyPromiseHoldsWhileVatsMoveTogether() {
+        LongStream.range(0, SEEDS / 20)
+                .parallel()
+                .mapToObj(seed -> Plan.of(seed).withHerds())
+                .forEach(plan -> passed(plan, RandomRun.atNewestVersion(plan)));
+    }
+
     /** The runs with small caps leave most answers at their homes. */
     @Test
     void everyPromiseHoldsAtTheNewestVersion() {

@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 
 /** Empties the retired kernels that one loop leads, and tells the map. It goes on, since a shard with an old map may yet send a vat. */
 final class KernelRetirer {
-    private static final long TICK_NANOS = 100_000_000;
+    private static final long TICK_NANOS = 20_000_000;
 
     private final Loop loop;
     private final Self self;

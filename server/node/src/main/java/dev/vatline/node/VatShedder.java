@@ -23,7 +23,10 @@ import java.util.function.Consumer;
 
 /** Carries out one kernel's orders to give vats away, and tells of every vat that leaves it, for whatever reason. */
 final class VatShedder {
-    private static final int MOST_AT_ONCE = 32;
+    private static final int ROUNDS_PER_SECOND = 20;
+
+    /** The host takes a few turns for each, and lookups wait behind those. */
+    private static final int MOST_IN_A_ROUND = 256;
 
     /** A vat that was asked and has stayed cannot move, or not then. It is passed over for this long. */
     private static final long FIXED_MILLIS = 600_000;
@@ -43,6 +46,7 @@ final class VatShedder {
     private String reason = "";
     private double sharePerSecond;
     private double allowedShare;
+    private boolean isAsking;
 
     VatShedder(KernelDriver driver, Loop loop, Consumer<ListedMove> log) {
         this.driver = driver;
@@ -62,14 +66,14 @@ final class VatShedder {
         sharePerSecond = chosen.stream().mapToDouble(VatChoice::share).sum() / ShedOrder.SECONDS;
         allowedShare = 0;
         tick();
+        if (!isAsking) {
+            driver.tell(this::askMore);
+        }
     }
 
     /** Once a second. */
     void tick() {
         noteDepartures(driver.kernel().takeDepartures());
-        if (!chosen.isEmpty()) {
-            driver.tell(this::askMore);
-        }
     }
 
     private long savedBytes(long vat) {
@@ -80,14 +84,19 @@ final class VatShedder {
     }
 
     private void askMore(Kernel kernel) {
-        long underWay = kernel.moves().stream().filter(move -> !move.hasMoved()).count();
-        allowedShare = Math.min(allowedShare, 0) + sharePerSecond;
-        for (long count = underWay; count < MOST_AT_ONCE && allowedShare > 0 && !chosen.isEmpty(); count++) {
+        allowedShare = Math.min(allowedShare, 0) + sharePerSecond / ROUNDS_PER_SECOND;
+        for (int count = 0;
+                count < MOST_IN_A_ROUND && allowedShare > 0 && !chosen.isEmpty() && kernel.hasRoomToMove();
+                count++) {
             VatChoice choice = chosen.remove();
             allowedShare -= choice.share();
             askedMillis = asked.isEmpty() ? loop.steadyMillis() : askedMillis;
             asked.add(choice.vat());
             kernel.askToMove(choice.vat(), choice.to());
+        }
+        isAsking = !chosen.isEmpty();
+        if (isAsking) {
+            loop.schedule(1_000_000_000 / ROUNDS_PER_SECOND, () -> driver.tell(this::askMore));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.move.Arriving;
 import dev.vatline.kernel.move.Emptying;
 import dev.vatline.kernel.move.Leaving;
+import dev.vatline.kernel.move.MoveWindow;
 import dev.vatline.kernel.move.Moving;
 import dev.vatline.kernel.move.RowShipping;
 import dev.vatline.kernel.move.VatRows;
@@ -71,6 +72,7 @@ public final class Hosting {
     public final Decisions decisions;
     public final CycleBreaking cycles;
     public final Moving moving;
+    public final MoveWindow window;
     public final Emptying emptying;
     public final VatMeters meters;
     public final Topics topics;
@@ -186,7 +188,8 @@ public final class Hosting {
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, topics, protocol),
                 protocol.router,
                 vatRows.pageBytes);
-        emptying = new Emptying(vats, moves, moving);
+        window = new MoveWindow(vats, store.savedSizes, moves, moving);
+        emptying = new Emptying(vats, window);
     }
 
     public void observe(Observer observer) {

@@ -79,12 +79,12 @@ public final class Abandonments {
 
     /** Whether some kernel has been abandoned, and the others have yet to be repaired. */
     public boolean awaitsRepair() {
-        return kernels().anyMatch(kernel -> !isRepaired(kernel));
+        return kernels.size() > 0 && kernels().anyMatch(kernel -> !isRepaired(kernel));
     }
 
     /** Whether a survey may yet find repairs. Each names a kernel, so no vat may leave the one where it was seen. */
     public boolean awaitsLastRepair() {
-        return kernels().anyMatch(kernel -> !repairedEverywhere.contains(kernel));
+        return kernels.size() > 0 && kernels().anyMatch(kernel -> !repairedEverywhere.contains(kernel));
     }
 
     /** How many kernels have been abandoned. */

@@ -117,13 +117,21 @@ public record Arriving(
         };
     }
 
-    void turnPage(MoveIn peeked) {
+    /** Confirms or tidies a page, and returns what that counts as. */
+    long turnPage(MoveIn peeked) {
         MoveIn move = moves.arriving.edit(peeked.vat);
         if (move.phase == Phase.RECEIVING && !protocol.abandonments.has(move.source)) {
-            move.confirmedBytes = Math.min(move.receivedBytes, move.confirmedBytes + rows.pageBytes);
+            long bytes = Math.min(move.receivedBytes - move.confirmedBytes, rows.pageBytes);
+            move.confirmedBytes += bytes;
             signal(move.source, Step.COPIED, move, move.confirmedBytes);
-            return;
+            return bytes;
         }
+        boolean isQuick = move.phase == Phase.RELEASING;
+        tidy(move);
+        return isQuick && !moves.arriving.has(move.vat) ? VatRows.ROW_BYTES : PageBudget.PAGES * rows.pageBytes;
+    }
+
+    private void tidy(MoveIn move) {
         if (move.phase == Phase.RECEIVING) {
             // What is still leaving the gate adds to the copy, and may complete it. Any later frame is stranded.
             if (protocol.links.isReleasingAfter(move.source)

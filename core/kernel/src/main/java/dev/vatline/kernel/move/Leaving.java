@@ -39,7 +39,7 @@ public final class Leaving {
     /** A vat that writes so much that a window is always under way is stopped all the same, this long after its copy is whole. */
     private static final long CATCH_UP_MILLIS = 5_000;
 
-    private static final int MOST_DEPARTURES = 1000;
+    private static final int MOST_DEPARTURES = 50_000;
     private static final int WINDOW_PAGES = 64;
     private static final long OFFER_AGAIN_MILLIS = 200;
 
@@ -145,15 +145,18 @@ public final class Leaving {
         if (mustGiveUp(move)) {
             return nowMillis;
         }
-        long patienceMillis = times(move).heardMillis + PATIENCE_MILLIS;
         return switch (move.phase) {
-            case WAITING -> moves.arriving.has(move.vat) ? patienceMillis : times(move).offerMillis;
-            case OFFERED -> patienceMillis;
-            case COPYING -> isReadyToStop(move) ? nowMillis : Math.min(patienceMillis, lastStopMillis(move));
+            case WAITING -> moves.arriving.has(move.vat) ? patienceMillis(move) : times(move).offerMillis;
+            case OFFERED -> patienceMillis(move);
+            case COPYING -> isReadyToStop(move) ? nowMillis : Math.min(patienceMillis(move), lastStopMillis(move));
             case STOPPED -> nowMillis;
             case CLEARING -> Long.MAX_VALUE;
             case SETTLING -> isSettled(move) ? nowMillis : Long.MAX_VALUE;
         };
+    }
+
+    private long patienceMillis(MoveOut move) {
+        return times(move).heardMillis + PATIENCE_MILLIS;
     }
 
     boolean wantsPage(MoveOut move) {
@@ -163,8 +166,16 @@ public final class Leaving {
                         && (isWithinWindow(move) || move.confirmedBytes >= move.walkedBytes));
     }
 
-    /** Takes any step that is due. It may send frames to this kernel. */
-    void advance(MoveOut peeked) {
+    ChangedRows changes() {
+        return new ChangedRows(store, moves);
+    }
+
+    /**
+     * Takes any step that is due. It may send frames to this kernel.
+     *
+     * @param mayStop whether this seal has room to hand over one more vat
+     */
+    void advance(MoveOut peeked, ChangedRows changes, boolean mayStop) {
         if (peeked.phase == Phase.COPYING && peeked.confirmedBytes >= peeked.sentBytes) {
             // It may wait long for other moves' pages, and its target owes it nothing.
             times.remove(peeked.vat);
@@ -173,7 +184,7 @@ public final class Leaving {
             giveUp(edit(peeked), Errors.targetIsRetiring(peeked.target));
         } else if (mustGiveUp(peeked)) {
             giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
-        } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
+        } else if (peeked.canBeGivenUp() && nowMillis >= patienceMillis(peeked)) {
             giveUp(
                     edit(peeked),
                     moves.arriving.has(peeked.vat)
@@ -183,11 +194,11 @@ public final class Leaving {
             giveUp(edit(peeked), "it writes faster than its rows can be copied");
         } else if (peeked.phase == Phase.COPYING && nowMillis >= lastStopMillis(peeked) && !isReadyToStop(peeked)) {
             giveUp(edit(peeked), "it could not be stopped, because some kernel does not answer");
-        } else if (peeked.phase == Phase.COPYING && rows.changedValueBytes(peeked.vat) > Limits.PACKET_BYTES) {
+        } else if (peeked.phase == Phase.COPYING && rows.changedValueBytes(peeked.vat, changes) > Limits.PACKET_BYTES) {
             giveUp(edit(peeked), "one of its turns has touched more saved values than can be copied at once");
         } else if (peeked.phase == Phase.COPYING && isReadyToStop(peeked) && !shipping.canSendChains(peeked.vat)) {
             giveUp(edit(peeked), "it keeps too many failed calls to hand over at once: retry or dismiss its failures");
-        } else if (dueMillis(peeked) <= nowMillis) {
+        } else if ((mayStop || peeked.phase != Phase.COPYING) && dueMillis(peeked) <= nowMillis) {
             MoveOut move = edit(peeked);
             switch (move.phase) {
                 case WAITING -> {
@@ -220,24 +231,31 @@ public final class Leaving {
         }
     }
 
-    void sendChanges(MoveOut move) {
-        if (moves.isBeingCopied(move.vat)) {
-            var keys = rows.changed(move.vat, move.phase == Phase.COPYING ? move.walk.space : VatRows.SAVED.size());
+    void sendChanges(MoveOut move, ChangedRows changes) {
+        if (move.isBeingCopied()) {
+            var keys = rows.changed(
+                    move.vat, move.phase == Phase.COPYING ? move.walk.space : VatRows.SAVED.size(), changes);
             if (!keys.isEmpty() || shipping.hasUnsentSeams(move.vat)) {
                 shipping.sendChanges(edit(move), keys);
             }
         }
     }
 
-    /** Copies or clears one page. The changes must have been sent. */
-    void turnPage(MoveOut peeked) {
+    /** Copies or clears one page, and returns what that counts as. The changes must have been sent. */
+    long turnPage(MoveOut peeked) {
         MoveOut move = edit(peeked);
+        long before = rows.walkedBytes;
         if (move.phase == Phase.COPYING) {
             shipping.sendPage(move);
             move.walkedBytes = move.sentBytes;
         } else if (move.phase == Phase.CLEARING && rows.clearDeparted(move)) {
             move.enter(Phase.SETTLING);
         }
+        return rows.walkedBytes - before;
+    }
+
+    long walkedBytes() {
+        return rows.walkedBytes;
     }
 
     /** Gives the vat to its target if nothing waits for it here, and returns whether it did. The changes must have been sent. */

@@ -4,15 +4,23 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.flow.Portion;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.order.Router;
+import dev.vatline.kernel.vat.MoveIn;
 import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.Turns;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,14 +32,15 @@ public final class Moving {
     private static final long HOLD_MILLIS = 30_000;
 
     private final int self;
+    private final long pageBytes;
     private final Vats vats;
     private final Turns turns;
     private final MoveTables moves;
     private final Leaving leaving;
     private final Arriving arriving;
     private final Router router;
-    private final PageTimer pagesIn;
-    private final PageTimer pagesOut;
+    private final PageBudget pagesIn;
+    private final PageBudget pagesOut;
     private long heldUntilMillis = Long.MIN_VALUE;
 
     public Moving(
@@ -43,8 +52,9 @@ public final class Moving {
             Arriving arriving,
             Router router,
             long pageBytes) {
-        pagesIn = new PageTimer(pageBytes);
-        pagesOut = new PageTimer(pageBytes);
+        pagesIn = new PageBudget(pageBytes);
+        pagesOut = new PageBudget(pageBytes);
+        this.pageBytes = pageBytes;
         this.self = self;
         this.vats = vats;
         this.turns = turns;
@@ -59,7 +69,7 @@ public final class Moving {
     }
 
     /** Has the host ask the directory, which starts the move if the vat may be moved. Returns whether it was asked. */
-    public boolean ask(long vat, int kernel) {
+    boolean ask(long vat, int kernel) {
         boolean isMovable = vats.isOpen(vat) && !Names.isSystemVat(vat) && !vats.edit(vat).isSession;
         Value request = isMovable && !moves.leaving.has(vat) ? turns.requestToMove(vats.edit(vat), kernel) : null;
         if (request != null) {
@@ -101,11 +111,13 @@ public final class Moving {
         if (moves.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long dueMillis = wantsPageIn() ? pagesIn.dueMillis(leaving.nowMillis) : Long.MAX_VALUE;
-        for (MoveOut move : moves.leaving.all()) {
+        long nowMillis = leaving.nowMillis;
+        long dueMillis = wantsPageIn() ? pagesIn.dueMillis(nowMillis) : Long.MAX_VALUE;
+        for (Iterator<MoveOut> all = moves.leaving.iterator(); all.hasNext() && dueMillis > nowMillis; ) {
+            MoveOut move = all.next();
             dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
             if (leaving.wantsPage(move)) {
-                dueMillis = Math.min(dueMillis, pagesOut.dueMillis(leaving.nowMillis));
+                dueMillis = Math.min(dueMillis, pagesOut.dueMillis(nowMillis));
             }
         }
         return dueMillis;
@@ -116,21 +128,56 @@ public final class Moving {
         if (moves.isEmpty()) {
             return;
         }
-        moves.leaving.all().forEach(leaving::advance);
-        if (wantsPageIn() && pagesIn.take(leaving.nowMillis, pressure)) {
-            moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
-        }
-        sendChanges();
+        advance(pressure);
+        turnPages(
+                moves.arriving.all(),
+                move -> arriving.wantsPage(move) && moves.arriving.has(move.vat),
+                arriving::turnPage,
+                pagesIn,
+                pressure);
+        List<MoveOut> all = sendChanges();
+        turnPages(all, leaving::wantsPage, leaving::turnPage, pagesOut, pressure);
         boolean hasCut = false;
-        for (MoveOut move : moves.leaving.all()) {
-            if (leaving.wantsPage(move) && pagesOut.take(leaving.nowMillis, pressure)) {
-                leaving.turnPage(move);
-            }
+        for (MoveOut move : all) {
             hasCut |= leaving.cut(move, turns::versionOf);
         }
         if (hasCut) {
-            sendChanges();
+            var _ = sendChanges();
         }
+    }
+
+    /** The oldest moves go first. Those that must wait for the next seal have not stopped their vats. */
+    private void advance(Pressure pressure) {
+        ChangedRows changes = leaving.changes();
+        long endBytes = leaving.walkedBytes() + PageBudget.PAGES * pageBytes;
+        long endNanos = pressure.nanos() + Portion.NANOS;
+        long walkedBytes = leaving.walkedBytes();
+        boolean mayStop = true;
+        for (MoveOut move : moves.leaving.all()) {
+            leaving.advance(move, changes, mayStop);
+            if (leaving.walkedBytes() > walkedBytes) {
+                walkedBytes = leaving.walkedBytes();
+                mayStop = walkedBytes < endBytes && pressure.nanos() - endNanos < 0;
+            }
+        }
+    }
+
+    /** Gives each move a page in turn, the oldest first. */
+    private <M> void turnPages(
+            List<M> all, Predicate<M> wantsPage, ToLongFunction<M> turnPage, PageBudget budget, Pressure pressure) {
+        Deque<M> wanting = all.stream().filter(wantsPage).collect(Collectors.toCollection(ArrayDeque::new));
+        if (wanting.isEmpty() || !budget.open(leaving.nowMillis, pressure)) {
+            return;
+        }
+        while (!wanting.isEmpty() && budget.hasRoom()) {
+            M move = wanting.remove();
+            long bytes = turnPage.applyAsLong(move);
+            budget.spend(bytes);
+            if (bytes >= pageBytes && wantsPage.test(move)) {
+                wanting.add(move);
+            }
+        }
+        budget.close();
     }
 
     /** Has vats wait to come here, since a survey cannot read one that is in two kernels. */
@@ -162,11 +209,20 @@ public final class Moving {
     }
 
     private boolean wantsPageIn() {
-        return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
+        for (MoveIn move : moves.arriving) {
+            if (arriving.wantsPage(move)) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private void sendChanges() {
+    /** Returns all the moves from here. */
+    private List<MoveOut> sendChanges() {
         router.endStep();
-        moves.leaving.all().forEach(leaving::sendChanges);
+        ChangedRows changes = leaving.changes();
+        List<MoveOut> all = moves.leaving.all();
+        all.forEach(move -> leaving.sendChanges(move, changes));
+        return all;
     }
 }

@@ -44,6 +44,9 @@ public final class RowShipping {
     /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
     private static final int PUBLISHED_OBJECTS = 8;
 
+    /** A hint saves one detour for a kernel that holds the vat, and costs a frame to each that does not. */
+    private static final int MOST_HINTS = 8192;
+
     /** What a message or a copy takes in the heap when it is handed over, apart from its value. */
     private static final int FRAME_PART_BYTES = 700;
 
@@ -234,8 +237,11 @@ public final class RowShipping {
         send(move, new MoveFrame.Cut(move.vat, protocol.homes.timeOf(move.vat, store.timeMillis()), last, version));
     }
 
-    /** Tells every kernel that has ever sent to this one where the vat's first objects are. */
+    /** Tells every kernel that has ever sent to this one where the vat's first objects are, unless very many vats are leaving. */
     void publish(MoveOut move) {
+        if (store.size(Space.LEAVING_VATS) * store.size(Space.ARRIVALS) > MOST_HINTS) {
+            return;
+        }
         for (Key peer : store.tableOf(Space.ARRIVALS).allKeys()) {
             protocol.handover.publish((int) peer.major(), move.objects, move.target);
         }
@@ -244,7 +250,7 @@ public final class RowShipping {
     /** Drops what was noted for a move that has been given up. */
     void forget(long vat) {
         var _ = takeChains(vat);
-        var _ = rows.changed(vat, 0);
+        rows.forgetChanges(vat);
     }
 
     private CopiedRow seamRow(long ticket) {

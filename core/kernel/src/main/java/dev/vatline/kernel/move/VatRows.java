@@ -23,14 +23,13 @@ import dev.vatline.kernel.vat.RowWalk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /** Finds, reads and writes the rows that belong to one vat, for a move. */
 public final class VatRows {
@@ -60,12 +59,12 @@ public final class VatRows {
     private static final int KEYS_AT_ONCE = 32;
 
     /** A row counts as at least this much, since a small one takes longer than its size suggests. */
-    private static final int ROW_BYTES = 512;
+    static final int ROW_BYTES = 512;
 
     /** A deletion costs about this much less than a copy. */
     private static final int CLEARED_PAGES = 4;
 
-    /** How many bytes of rows are copied between two seals. Other vats' calls wait behind a page at each replica, so it is small. */
+    /** How many bytes of rows are copied in one piece. Other vats' calls wait behind a {@linkplain PageBudget few}, so it is small. */
     public final long pageBytes;
 
     /** No vat is stopped while its kernel has more. */
@@ -73,6 +72,9 @@ public final class VatRows {
 
     /** Nor is one whose kept chains would take more of the heap. */
     final long mostChainBytes;
+
+    /** What all walks have counted as. */
+    long walkedBytes;
 
     private final Store store;
     private final ObjectStore heap;
@@ -113,11 +115,18 @@ public final class VatRows {
      */
     boolean walk(long vat, List<Space> spaces, RowWalk walk, long bytes, ToLongFunction<byte[]> visitor) {
         long left = bytes;
+        // A space whose rows are removed comes after all that are found through it, so one scan does for them all.
+        Map<Space, long[]> firstParents = new EnumMap<>(Space.class);
         while (walk.space < spaces.size() && left > 0) {
             Space space = spaces.get(walk.space);
-            long[] parents = space == Space.OBJECT_ROWS
-                    ? heap.rowOwners(vat, walk.parent, KEYS_AT_ONCE)
-                    : store.tableOf(parentOf(space)).minors(vat, walk.parent, KEYS_AT_ONCE);
+            long first = walk.parent;
+            long[] parents = first == 0
+                    ? firstParents.computeIfAbsent(
+                            parentOf(space), of -> store.tableOf(of).minors(vat, 0, KEYS_AT_ONCE))
+                    : store.tableOf(parentOf(space)).minors(vat, first, KEYS_AT_ONCE);
+            if (space == Space.OBJECT_ROWS) {
+                parents = ObjectStore.rowOwners(vat, first, parents, KEYS_AT_ONCE);
+            }
             for (int i = 0; i < parents.length && left > 0; i++) {
                 left -= visitUnder(vat, space, parents[i], walk, left, visitor);
             }
@@ -128,42 +137,34 @@ public final class VatRows {
             }
         }
         scanned.clear();
+        walkedBytes += bytes - left + ROW_BYTES;
         return walk.space == spaces.size();
     }
 
     /** The keys of a vat's saved rows that have changed since the last flush, in {@link #SAVED} up to an index. */
-    List<byte[]> changed(long vat, int lastSpace) {
+    List<byte[]> changed(long vat, int lastSpace, ChangedRows changes) {
         List<byte[]> keys = new ArrayList<>();
         List<byte[]> objectRows = heap.takeChangedRows(vat);
         for (Space space : SAVED.subList(0, Math.min(SAVED.size(), lastSpace + 1))) {
             if (space == Space.OBJECT_ROWS) {
                 keys.addAll(objectRows);
-                continue;
-            }
-            Space parents = space == Space.WAITERS ? Space.CONTINUATIONS : parentOf(space);
-            Set<Long> changedParents = store.tableOf(parents).changedKeys().stream()
-                    .filter(key -> key.major() == vat)
-                    .map(Key::minor)
-                    .collect(Collectors.toUnmodifiableSet());
-            for (Key key : store.tableOf(space).changedKeys()) {
-                long parent = space == Space.EXPORTS ? key.major() : key.minor();
-                if (space == parents
-                        ? key.major() == vat
-                        : changedParents.contains(parent)
-                                || store.tableOf(parents).peek(vat, parent) != null) {
-                    keys.add(Key.toBytes(space, key.major(), key.minor()));
-                }
+            } else {
+                changes.of(vat, space).forEach(key -> keys.add(Key.toBytes(space, key.major(), key.minor())));
             }
         }
         return keys;
     }
 
+    void forgetChanges(long vat) {
+        var _ = heap.takeChangedRows(vat);
+    }
+
     /** The size of the stored values that would go with a vat's changed rows, though only their counts may have changed. */
-    long changedValueBytes(long vat) {
+    long changedValueBytes(long vat, ChangedRows changes) {
         long bytes = 0;
         for (Space space : List.of(Space.ENTRIES, Space.CONTINUATIONS)) {
-            for (Key key : store.tableOf(space).changedKeys()) {
-                bytes += key.major() == vat ? store.tableOf(space).unreadBytes(key) : 0;
+            for (Key key : changes.of(vat, space)) {
+                bytes += store.tableOf(space).unreadBytes(key);
             }
         }
         return bytes;
@@ -275,7 +276,7 @@ public final class VatRows {
         } while (keys.size() == KEYS_AT_ONCE);
         walk.parent = parent + 1;
         walk.lastKey = RowWalk.NO_KEY;
-        return Math.max(cost, ROW_BYTES / 8);
+        return Math.max(cost, ROW_BYTES / 2);
     }
 
     /** The space, keyed by vat, through whose rows those of another are found. */

@@ -73,6 +73,11 @@ public final class MoveOut {
         return phase == Phase.WAITING || phase == Phase.OFFERED || phase == Phase.COPYING;
     }
 
+    /** Whether changes to its vat's rows must go to its target. */
+    public boolean isBeingCopied() {
+        return phase == Phase.COPYING || phase == Phase.STOPPED;
+    }
+
     boolean isCut() {
         return phase == Phase.CLEARING || phase == Phase.SETTLING;
     }

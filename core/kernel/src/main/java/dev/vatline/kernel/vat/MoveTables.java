@@ -6,6 +6,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +14,8 @@ import java.util.Set;
 
 /** The moves that this kernel is the source or the target of, and what they mean for the rest of it. */
 public final class MoveTables {
-    /** The moves in one direction, by vat. There are few, so their keys stay in memory. */
-    public static final class ByVat<V> {
+    /** The moves in one direction, by vat, the oldest first. There are a few thousand at most, so their keys stay in memory. */
+    public static final class ByVat<V> implements Iterable<V> {
         public final Table<V> table;
         private final Set<Long> vats = new LinkedHashSet<>();
 
@@ -41,11 +42,28 @@ public final class MoveTables {
             return Objects.requireNonNull(table.edit(vat, 0));
         }
 
-        /** To read. */
+        /** To read, while moves may be added and removed. */
         public List<V> all() {
-            return vats.stream()
-                    .map(vat -> Objects.requireNonNull(table.peek(vat, 0)))
-                    .toList();
+            List<V> all = new ArrayList<>(vats.size());
+            forEach(all::add);
+            return all;
+        }
+
+        /** To read. */
+        @Override
+        public Iterator<V> iterator() {
+            Iterator<Long> next = vats.iterator();
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return next.hasNext();
+                }
+
+                @Override
+                public V next() {
+                    return Objects.requireNonNull(table.peek(next.next(), 0));
+                }
+            };
         }
     }
 
@@ -75,7 +93,7 @@ public final class MoveTables {
     /** Whether changes to a vat's rows must go to its target. */
     public boolean isBeingCopied(long vat) {
         MoveOut move = leaving.table.peek(vat, 0);
-        return move != null && (move.phase == MoveOut.Phase.COPYING || move.phase == MoveOut.Phase.STOPPED);
+        return move != null && move.isBeingCopied();
     }
 
     public boolean isStopped(long vat) {

@@ -81,7 +81,11 @@ public final class ObjectStore {
 
     /** The same for those that can own rows. They include the vat itself, which has its topics' entries. */
     public long[] rowOwners(long vat, long first, int limit) {
-        long[] objects = objects(vat, first, limit);
+        return rowOwners(vat, first, objects(vat, first, limit), limit);
+    }
+
+    /** The same, given those {@link #objects}. */
+    public static long[] rowOwners(long vat, long first, long[] objects, int limit) {
         return vat < first
                 ? objects
                 : LongStream.concat(LongStream.of(vat), Arrays.stream(objects))

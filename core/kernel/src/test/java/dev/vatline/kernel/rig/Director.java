@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Makes the vats and clients of a random run, introduces them, replaces or ends some, and clears up after them. */
 final class Director {
@@ -205,6 +206,9 @@ final class Director {
             rig.clock.after(rig.dice.nextLong(1 + rig.dice.nextLong(spanMillis)), () -> {
                 if (self.isReady() && rig.strikes(Weather.MOVES, 100)) {
                     moveVat(rig.dice.nextInt(plan.vats()));
+                    if (rig.strikes(Weather.HERDS, 10)) {
+                        IntStream.range(0, plan.vats()).forEach(this::moveVat);
+                    }
                 }
             });
         }

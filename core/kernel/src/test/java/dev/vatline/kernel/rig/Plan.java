@@ -12,8 +12,8 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public static Plan of(long seed) {
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
-        Set<Weather> weather =
-                EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES, Weather.SCARCE_HEAP, Weather.SLOW_DISK));
+        Set<Weather> weather = EnumSet.complementOf(
+                EnumSet.of(Weather.BUGS, Weather.MOVES, Weather.SCARCE_HEAP, Weather.SLOW_DISK, Weather.HERDS));
         weather.removeIf(
                 kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
         int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
@@ -43,6 +43,14 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public Plan withSlowDisk() {
         return (seed % 5 == 0 ? withScarceHeap() : seed % 5 == 1 ? withMoves() : seed % 5 == 2 ? withBugs() : this)
                 .also(Weather.SLOW_DISK);
+    }
+
+    /** It has three kernels at most, and twice the vats unless making so many would get the director cut. */
+    public Plan withHerds() {
+        int many = weather.contains(Weather.CUTS) ? vats : 2 * vats;
+        return new Plan(seed, Math.clamp(kernels, 2, 3), many, clients, weather, temperament)
+                .withMoves()
+                .also(Weather.HERDS);
     }
 
     private Plan also(Weather kind) {

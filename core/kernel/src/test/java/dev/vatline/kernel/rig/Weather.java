@@ -27,5 +27,7 @@ public enum Weather {
     /** Any work with a reference claims memory, and is often refused. Only a run that asks for this has it. */
     SCARCE_HEAP,
     /** Many reads of rows must wait for the disk. Only a run that asks for this has it. */
-    SLOW_DISK
+    SLOW_DISK,
+    /** Now and then all the vats move at once. Only a run that asks for this has it. */
+    HERDS
 }

@@ -27,8 +27,8 @@ public final class RocksCheckpoints implements Checkpoints {
     private static final long CACHE_BYTES =
             Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
-    /** For each database. A read of a table that is not open costs as much as ten others. */
-    private static final int OPEN_TABLES = Math.clamp(FileHandles.LIMIT / 16, 512, 16_384);
+    /** For each of about ten databases, since sockets leave a quarter of the handles. A read of a table that is not open costs as much as ten others. */
+    private static final int OPEN_TABLES = Math.clamp(FileHandles.LIMIT / 40, 512, 16_384);
 
     private static final int READ_BYTES = 256 << 10;
 

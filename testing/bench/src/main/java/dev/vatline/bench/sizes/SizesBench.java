@@ -25,6 +25,7 @@ public final class SizesBench {
         TIMERS(TimersCase::run),
         HOLDERS(HoldersCase::run),
         VATS(VatsCase::run),
+        RETIRE(RetireCase::run),
         TOPICS(TopicsCase::run),
         DEPLOY(DeployCase::run),
         RESTART(RestartCase::run),

@@ -1,0 +1,30 @@
+# Moving many vats
+
+**Problem.** `retire` moved 74 vats a second, so a kernel of 333,000 took 75 minutes. The balancer moved 1,692 of 20,000 in a minute. Eight moves, or 32, were
+under way at once. Raising that to 256 gave only 150 a second, since all moves shared one page every 2 ms, however empty. One large vat copied at 12 MiB/s for the same reason.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| One offer, one cut and one directory update for a batch | Fewest frames and turns. But a batch's vats differ in shard, birth kernel and readiness to stop, so it must split at each step. Every rule for [a move that meets a loss](moving-vats.md#when-a-kernel-is-abandoned) would need a second form, and would wait for cluster version 6. |
+| Split a kernel by ranges of names | Rows are not keyed by vat, and a name says its maker. It is a new protocol. |
+| **Keep each vat's move as it is, and let a thousand share commits** | Chosen. No row or frame changes, so it works at version 5 and beside 0.5.0. |
+
+Only the last was built.
+
+## What had to change
+
+| Part | Before | Now |
+|---|---|---|
+| Moves under way | 8 every 100 ms, or 32 every second | `MoveWindow`: 1,024 small vats. A vat counts once more for each 16 KiB, and at most 128 times, so eight large ones fill it. |
+| Pages | One in 2 ms | `PageBudget`: 256 KiB or 2 ms in a seal, counted by what each page held |
+| Finding a copied vat's changes | Each move looked through all of the batch's changes | `ChangedRows` sorts them by vat once |
+| Scans | One for each space | One for each of the three spaces through which the others are found |
+| Stopping | All that were ready | Until a seal's budget is spent. The others go on running. |
+| Hints | To every peer for every vat, which is three million frames a second among 600 kernels | None while moves times peers is over 8,192. A holder then takes one detour. |
+
+## Checks
+
+`RandomRunsTest` has runs in which all vats move at once, under all weathers. `ManyMovesTest` retires 2,500 vats under calls and crashes. The first
+version asked for a second page of a move that its first page had just ended, and the usual runs with moves found that.
