@@ -300,6 +300,11 @@ public final class Node implements Acceptor {
         return self.isAlone();
     }
 
+    /** Any thread may ask. */
+    public boolean hasAllItsClients() {
+        return clients.isFull();
+    }
+
     /** Whether it would take a new client's calls, by a report that it has just made. Any thread may ask. */
     public boolean isReady(NodeReport report) {
         boolean takesClients = !isStopping

@@ -25,7 +25,7 @@ public record Tuning(
         int kernels,
         boolean otherRegionsConfirmTime,
         boolean widensMap) {
-    public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
+    public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, Integer.MAX_VALUE);
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
 
     public Tuning(

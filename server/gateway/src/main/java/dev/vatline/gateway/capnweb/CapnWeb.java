@@ -22,7 +22,7 @@ public final class CapnWeb {
                 "/rpc",
                 Access.ANY_TOKEN,
                 request -> new HttpReply.Upgrade(
-                                MESSAGE_BYTES, new SocketTransport(request, sessions.opener(request), budget))
+                                MESSAGE_BYTES, new SocketTransport(request, sessions.openerIfRoom(request), budget))
                         .now());
         Function<Request, BatchTransport> batches =
                 request -> new BatchTransport(request, sessions.join(request), budget.share());

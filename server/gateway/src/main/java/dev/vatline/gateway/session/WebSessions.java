@@ -143,6 +143,17 @@ public final class WebSessions {
         this.site = site;
     }
 
+    /** As {@link #opener}, for a caller who can still be told to try another node. */
+    public Supplier<Relay> openerIfRoom(Request request) {
+        if (site.node().hasAllItsClients()) {
+            throw new Rejection(
+                    503,
+                    "TooManyConnections",
+                    "this node has as many clients as its heap and tuning.max_clients allow");
+        }
+        return opener(request);
+    }
+
     /** Opens a session of the caller's own. It lives in a kernel that this node leads, if there is one. */
     public Supplier<Relay> opener(Request request) {
         ClusterMap map = site.node().metadata().map();

@@ -13,6 +13,7 @@ import dev.vatline.node.metadata.Layout;
 import dev.vatline.node.metadata.Origin;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.FileHandles;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
@@ -42,6 +43,14 @@ public final class ConfigFile {
     private static final long LONGEST_SYNC_GAP_MILLIS = 20;
 
     private static final int MAX_BYTES = 4 << 20;
+    /** An idle WebSocket takes 16 KiB. The port resets connections once they have half of the handles, so it keeps some for those that it refuses. */
+    private static final int USUAL_WEB_CONNECTIONS = Math.clamp(
+            Math.min(
+                    Runtime.getRuntime().maxMemory() / (48 << 10),
+                    FileHandles.LIMIT / 2 - Math.min(FileHandles.LIMIT / 8, 1024)),
+            1,
+            Integer.MAX_VALUE);
+
     private static final int MAX_THREADS = 256;
 
     private ConfigFile() {}
@@ -162,7 +171,7 @@ public final class ConfigFile {
                 listen,
                 isSecure ? new NodeConfig.Identity(files.readableFile("certificate"), files.readableFile("key")) : null,
                 web.number("threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 1, MAX_THREADS),
-                web.number("max_connections", 10_000, 1, Integer.MAX_VALUE),
+                web.number("max_connections", USUAL_WEB_CONNECTIONS, 1, Integer.MAX_VALUE),
                 web.millis("idle_timeout", 75_000, 1000));
     }
 
