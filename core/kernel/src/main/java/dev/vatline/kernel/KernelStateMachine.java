@@ -8,6 +8,7 @@ import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.host.Hosting;
+import dev.vatline.kernel.host.Shortlist;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Repair;
@@ -439,7 +440,7 @@ final class KernelStateMachine implements Kernel {
     public Page examine(Query query) {
         return query.sieve() == Query.Sieve.STOPS
                 ? new Page(store.timeMillis(), hosting.moving.stoppedSince(query.subject()), 0, List.of())
-                : Examination.page(store, hosting.facts, query);
+                : Examination.page(store, hosting.facts, new Shortlist(store, hosting.meters).narrow(query));
     }
 
     @Override

@@ -301,6 +301,20 @@ public final class Probe {
         queue.run();
     }
 
+    /** As {@link #forEach}, for only the first page of each query. */
+    void firstPages(Map<Integer, Query> queries, BiConsumer<Integer, Fact> action) {
+        QuestionQueue queue = queue(AT_ONCE);
+        queries.forEach((kernel, query) -> {
+            if (!isSilent(serving(kernel))) {
+                examine(serving(kernel), query, queue, 0, (at, fact) -> {
+                    action.accept(at, fact);
+                    return false;
+                });
+            }
+        });
+        queue.run();
+    }
+
     /** The best of all kernels by a ranking sieve. Each kernel ranks its own rows, so few cross the network. */
     List<Found<Fact>> rank(Query query) {
         List<Found<Fact>> candidates = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Census;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
@@ -140,6 +141,14 @@ public record VatContents(
     }
 
     static Fact.Hosted find(Probe probe, String name) {
+        if (probe.total(Census::vats) > probe.manyRows()) {
+            for (long id : Listings.vatsOf(probe, Listings.firstRoots(probe, name, 1))) {
+                Fact.Hosted listed = probe.vat(id);
+                if (listed != null && listed.name().equals(name) && !listed.isEnding()) {
+                    return listed;
+                }
+            }
+        }
         List<Fact.Hosted> found = new ArrayList<>();
         Map<Integer, Query> named =
                 probe.everywhere(Query.of(Range.all(Space.VATS)).named(name));

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -140,10 +141,11 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
         long all = probe.total(census -> census.vats() + census.sessions());
-        boolean skims =
-                all > probe.manyRows() && prefix.isEmpty() && counting != Counting.EXACT && limit <= MOST_RANKED;
-        Function<Space, List<Range>> rows =
-                skims ? rowsOf(foremost(probe, order, limit)) : space -> List.of(Range.all(space));
+        boolean maySkim = all > probe.manyRows() && counting != Counting.EXACT && limit <= MOST_RANKED;
+        Optional<List<Long>> chosen = !maySkim
+                ? Optional.empty()
+                : prefix.isEmpty() ? Optional.of(foremost(probe, order, limit)) : ifFew(probe, prefix);
+        Function<Space, List<Range>> rows = chosen.map(VatSizes::rowsOf).orElse(space -> List.of(Range.all(space)));
         Map<Integer, Query> named =
                 probe.everywhere(Query.of(rows.apply(Space.VATS)).named(prefix));
         Runnable search = () -> probe.forEach(named, Fact.Hosted.class, (kernel, vat) -> {
@@ -184,13 +186,31 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
                         .sorted(first.thenComparing(byName))
                         .limit(limit)
                         .toList(),
-                skims ? all : sums.size(),
+                maySkim && prefix.isEmpty() ? all : sums.size(),
                 probe.moves(),
                 probe.silentKernels());
     }
 
+    /** The vats and sessions whose names start so, unless there are many. */
+    private static Optional<List<Long>> ifFew(Probe probe, String prefix) {
+        List<Long> roots = Listings.firstRoots(probe, prefix, Listings.MOST + 1);
+        if (roots.size() > Listings.MOST) {
+            return Optional.empty();
+        }
+        List<Long> sessions = Listings.sessions(probe, prefix);
+        return sessions.size() > Listings.MOST
+                ? Optional.empty()
+                : Optional.of(Stream.concat(Listings.vatsOf(probe, roots).stream(), sessions.stream())
+                        .toList());
+    }
+
     /** Has the kernels rank their own vats. A backlog has several parts, and each is ranked by itself. */
     private static List<Long> foremost(Probe probe, Order order, int limit) {
+        List<Long> first =
+                order == Order.NAME ? Listings.vatsOf(probe, Listings.firstRoots(probe, "", limit)) : List.of();
+        if (first.size() == limit) {
+            return first;
+        }
         Query.Sieve sieve = switch (order) {
             case NAME -> Query.Sieve.FIRST_NAMED;
             case SIZE, BACKLOG -> Query.Sieve.FULLEST;

@@ -8,10 +8,14 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Promises;
+import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.values.directory.Move;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,38 @@ class ManyRowsTest {
                 .ignoringFields("vats.callsPerSecond")
                 .isEqualTo(VatSizes.list(thorough, "", order, 1, VatSizes.Counting.COUNTERS));
         assertThat(hasty.rowsRead()).isLessThan(thorough.rowsRead() / 2);
+    }
+
+    @Test
+    void amongThousandsOfIdleVatsNamesAndRankingsAreFoundWithoutReadingThem() {
+        int idle = 2000 * office.world.kernelIds().size();
+        IntStream.range(0, idle).forEach(i -> office.client.create("idle-" + i, Desk.class, Blueprint.of(Clerk.class)));
+        office.client.await(office.client.frontDesk().move(Move.to("idle-123", 0, Move.Authority.FORCED)));
+        office.client.await(office.client.frontDesk().move(Move.to("idle-123", 1, Move.Authority.FORCED)));
+        office.world.run(Duration.ofSeconds(15));
+        office.ann.poke(office.slowDesk(office.client, new CompletableFuture<>()));
+        IntStream.range(0, 30).forEach(_ -> office.carol.ping());
+        office.pause();
+        Probe probe = hasty();
+
+        Map.of(VatSizes.Order.NAME, "ann", VatSizes.Order.CALLS, "carol", VatSizes.Order.BACKLOG, "teller")
+                .forEach((order, first) -> assertThat(VatSizes.list(probe, "", order, 3, VatSizes.Counting.NONE)
+                                .vats())
+                        .hasSize(3)
+                        .first()
+                        .extracting(VatSizes.Row::name)
+                        .isEqualTo(first));
+        for (String prefix : List.of("idle-123", "tell", "nobody")) {
+            assertThat(VatSizes.list(probe, prefix, VatSizes.Order.NAME, 40, VatSizes.Counting.COUNTERS))
+                    .usingRecursiveComparison()
+                    .ignoringFields("vats.callsPerSecond", "vats.cores")
+                    .isEqualTo(
+                            VatSizes.list(office.probe(), prefix, VatSizes.Order.NAME, 40, VatSizes.Counting.COUNTERS));
+        }
+        assertThat(VatContents.of(probe, "idle-123", new VatContents.Selection(10, 0, 0))
+                        .kernel())
+                .isOne();
+        assertThat(probe.rowsRead()).isLessThan(idle / 5);
     }
 
     @Test
