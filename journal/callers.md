@@ -29,7 +29,30 @@ Bytes between nodes for each call, in the simulator: 1,000 chains of ten hops ov
 
 One run each of `bench chain --spread --run-ahead --keyed --shape far --rate 100` gave 1,444 and 2,341 bytes. That machine was overloaded, and the gap has not been explained, so it needs a quiet run.
 
-**The aim of 2% is met only where no program asks.** Once one does, a keyed call that never reaches it pays too, unless an administrator leaves its holder off the list. Writing a UUID as 16 bytes would save about half, and is untried.
+## Sparing the calls that cannot need it
+
+With only a list of holders, one program that asked made every keyed call in the cluster pay. No encoding could bring that to 2%: a random UUID has 16 bytes that cannot be compressed, and each hop sends or logs them about four times.
+So the key must not travel where nobody will read it.
+
+"Stamp only calls to vats that ask" was rejected because a pipelined call has no known target. But it has a known **method**, and a call can lead from one program to another only if both have a remote method of that name.
+So the metadata also lists methods: those of each program that asks, and of each program that shares a name with the list. A chain from a client or a host keeps its caller only if it has a listed method, or makes a vat. Inside a listed program nothing changed.
+
+| Option | Verdict |
+|---|---|
+| List only the methods of programs that ask | Rejected. A plain router in front of the hub would lose the caller. |
+| Follow `--reach` | Rejected. A reference can be handed to any program. |
+| Tell the methods that a program serves from those that it calls, or follow its code | Not built. It would spare a plain method of a program that asks elsewhere. |
+| A table of each program's methods | Not built. Programs from before the raise would have no row. A release that adds names has each kernel read its own programs' jars, twice. |
+
+Programs are spread over the shards, so a release asks every kernel, lists the result, and asks again in case another release came between. A silent kernel makes all methods count, for good: it is safe, and costs what every cluster paid before.
+
+`CallerCostTest` sends 1,000 keyed chains of ten hops through a deployed program, on three nodes with three replicas, and counts the nodes' bytes:
+
+| The cluster | Bytes | More |
+|---|---|---|
+| No program asks | 6,564,491 | |
+| Another program asks | 6,574,060 | 0.15%, which is chance |
+| These chains carry their callers, with a UUID in 17 bytes | 7,253,551 | 10.5% |
 
 ## What carries one
 

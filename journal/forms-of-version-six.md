@@ -10,6 +10,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | Form | What holds it back |
 |---|---|
 | A label in a c-list's entry, `Space.LABELS`, and the call `service.flush` | The kernel's version, or a client's connection's |
+| A kin in a copy, a handle or an entry, a `Sender` in a call's context, `Space.KIN`, a lane's table `birth`, a service's three tables of refusals, and its calls `acceptUntil` and `hasRefused` | `Lane`, by its kernel's version |
 | `Space.OWNED_FAILURES`, the frame `Failed`, an owner in `Unseen`, `Observe` or a watcher's ticket, and `Answer.repeated` | `Failures.ownerFor` gives no owner at 5. |
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
 | `Space.FENCE_NOTES`, and an entry's row without its fence | `FenceNotes.takeFence` |
@@ -35,7 +36,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | The host's `keepAuditCopy`, `auditCopied` and `revertParking` | `AuditOutcomes` and `Reception` |
 | The amendments `Replicate`, `Expel` and `Rekey`, and the keepers' rows of expulsions | The map's leader refuses the first two at 5, and no token counts as old until 6. |
 | The unclear names at the end of the metadata, of `lost-raise` and of `Welcome` | Only the raise sets them, and `Welcome` follows the connection's version. |
-| A `Requester` in a call's context or in a step, the metadata's `callers`, the amendment `Callers`, and the host's `awaitCallers` and its steps | The map's leader refuses `Callers` at 5, and no request is stamped without it. `CallerSwitch` does nothing at 5. |
+| A `Requester` in a call's context or in a step, the metadata's `callers`, the amendment `Callers`, and the host's `methodsLeadingTo` and its steps | The map's leader refuses `Callers` at 5, and no request is stamped without it. `CallerSwitch` does nothing at 5. |
 | Topics' rows, which a vat's id owns; the host's calls about subscribers; and a service's `offer` | `emit` and `Reception` refuse at 5. `Workload.lags` is an `Optional`. |
 | A story in a `Requester`, a `TurnNote`, the role `HISTORY`, the metadata's `historyDays` and the amendment `Retain` | A recorded method fails at 5, where its jar cannot be deployed. The map's leader refuses the rest. |
 | The mark of a log's six fixed votes, and the log's packets 12 to 14 | Only a group that the map gives six replicas gets the mark, and only a marked group sends those packets. The map gives six from version 6, or by a configuration that 0.5.0 refuses. |

@@ -108,6 +108,50 @@ The other designs were judged on paper:
 Asking would cost each old reference in the cluster a round trip at its next use. So a whole fix needs a migration in which each service lists its lane objects, and every kernel labels its entries, its waiting frames and its promises' values.
 That migration and the fourth design together are the only whole fix that was found. They change the ordering protocol, and were not built.
 
+## The third attempt: kin
+
+The fourth design above was built, without its migration. It was smaller than it had looked, for three reasons.
+
+**No splice between different objects is needed.** A holder that turns from one object to another pretends that it has been given the second again, with no weight, with the first one's home and fence.
+Joining such a copy is old code. If the homes differ, it sends a close and a splice, and both name only the second object. So there is no new frame and no new kind of wait, and moves, aliases and stranding needed no change.
+
+**A session is a holder.** So lookups, restarts, JavaScript and the clients of 0.5.0 are covered in their kernel, and no client changed. The objects stay apart, so fingerprints and `release` are as they were.
+
+**The rest is inside the service.** The gate's order reaches only the lane objects, whose chains of receipts could still overtake each other. They now share one chain, which each finds by a label in the service's own c-list.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which reference a call takes | Its own, behind the fence of the one called last | Always the first that the holder got. A worker's refusal would break its own old reference and not the one that its hub keeps giving it, so asking the hub again would never help. Passing a reference on would also change its identity. |
+| How the service hears of a turn between objects | It does not | A call that makes one object wait for the other. Two holders that share both objects, and turn in opposite directions, would deadlock. |
+| How a holder finds its others | A list through its entries, with an index to the last | Only the index. Once the last was let go, its cut would be forgotten, and `service` would not find the rest. |
+| Whom a refusal breaks | That caller, on the objects that were made before it | Every object of the lane, which breaks bystanders. |
+| How the service knows the caller | A call that goes straight to a kindred object names its sender. One that came through a promise cannot, so its refusal counts for each caller whose next call says that it follows such a one. | The call's charge, which names its vat. It was built first, but charges are sampled, and 99 calls in 100 had none. All callers then counted as one, and the random runs passed until they had a bystander. Naming the sender in every call would cost the main job bytes. |
+| What a call on a broken reference does | Nothing more, if that caller's refusal covers it already | Count as a new refusal. Two objects of one vat, each with a reference, would then break each other's renewals for ever. |
+| How long the service remembers | 100,000 pairs of caller and lane. A forgotten refusal then counts for everyone. | For ever, which leaks with a lane for each payment. Nothing tells the queue that a lane's old objects have gone. |
+
+**A reference that comes after a break is a renewal.** No node can do better. In one history a client sees `ServiceFull`, drops its reference as 0.5.0's manual says, looks the service up and calls. In the other it has not looked at the failure.
+A Java client releases a reference only when the collector finds it, so both send the same requests, and the first must run.
+
+A vat's `service` also gives a kindred reference that the vat holds, and a turn that calls any such reference flushes it. Without that, a fresh request would be a promise, whose calls could overtake those on a lane that the vat was given.
+
+A call that uses no service pays one test for null, and no byte. A reference to a lane has about 22 more bytes, a call on it about 6, and a lane object one more row.
+
+### What is left
+
+**References from before the raise have no kin.** So their calls have no order with those on another reference, and do not break with them. This can be decided, but not by either side alone.
+A vat calls an old reference toward a kernel that is cut off, and then a new lane. In one history the old one is that lane. In the other it is an account, and a bystander holds the lane's old object.
+The vat's kernel has the same rows in both, and so has the service. Only the two together differ, so the names of the old objects must reach the caller's kernel before its call on the new one.
+
+| Way | Why it was not built |
+|---|---|
+| Each service lists its old objects, and tells every kernel | A service has no list, and must scan its vat. `service` would wait for every kernel until that is done, later kernels need the table too, and every send in the cluster would look in it. |
+| A new reference carries its lane's old names | The lane `""` can have 30,000. |
+| A call on an old object teaches its caller the kin | The first such call after the raise is still unordered, and that is the test's history. |
+| Break old references at the raise | It fails one payment for each lane of a program that follows 0.5.0's manual. |
+
+**A call that is lost inside a moved service** fails the shared chain of receipts. That breaks all of the lane's earlier objects, bystanders' too, but only while the object that took the call is held.
+If its caller lets that one go before the loss is found, a later call on its other reference runs. It needs an abandoned kernel, and the lost call fails loudly.
+
 ## Positions
 
 A call's number in its queue already rose within each lane. But it began at 1 in a service that was created again, and went back at a restore, after which a receiver would have refused every call. It is now at least the time in microseconds.
@@ -117,6 +161,9 @@ That changes no format, and 0.5.0 counts on from it.
 
 `ServiceTraffic` has two vats and a client ask for, keep and drop lanes, while they and the service move and workers crash. `KeyedPosts` sends what a web port would for keyed POSTs, from processes that crash. `ServiceRunsTest` removes
 five rules in turn, and the runs notice each. Neither runs beside `abandon`, a restore or a cut, since their checkers would have to excuse lost calls.
+
+`LaneTraffic` has two vats and a named client each hold up to four references to one lane, from lookups, renewals and hand-overs. The backlog fills, the vats and the service move, and the client restarts.
+`LaneRunsTest` shows that the runs fail without the shared fence, without the shared receipts, if a refusal breaks only one reference, or if it breaks a bystander's.
 
 ## Wrong guesses
 
@@ -132,6 +179,9 @@ five rules in turn, and the runs notice each. Neither runs beside `abandon`, a r
 | `ServicesTest.norDoesOneThatOverrunsByMinutes`, expected to fail | It asked what no node can give. `LanesTest.aReceiverCanRefuse*` has the same history, and demands `UNKNOWN` and that the position shows the attempt to be late. |
 | `ServicesTest.aFullBacklogBreaks*`, `whatIsTooLarge*`, `StrayLanesTest` | They get their second reference from `renewService`. The first now also demands that `service` stays broken. |
 | `LanesTest.oneCallersLookups*` and `aNamedClientsCallsFollow*`, expected to fail | `SeparateLaneObjectsTest` replaces them. They raced a long chain of receipts, which a partial fix would pass. The new ones hold the first call at the gate. The restart now awaits its lane, since an ordinary vat promises nothing otherwise. |
+| `SeparateLaneObjectsTest.aLaneKeepsTheOrder*`, `BrokenLanesTest.aLaneThatAVatHoldsOnlyInAMessage*` | All but that of the raise now pass, unchanged. |
+| `ServicesTest.aFullBacklogBreaks*` | Its bystander was the same client's second reference, whose call was demanded to run: the bug itself. The bystander is now another client, and the second reference must break. |
+| `StrayLanesTest.noCallOnAReferenceRuns*` | Likewise. Its idle reference is now of another lane, the same lane's second must break, and a renewal must work. |
 | `LaneAtTheGateTest` | It holds calls by the lane object's name, so it gets its two references to one lane from `lookup`. |
 
 ## Second reading

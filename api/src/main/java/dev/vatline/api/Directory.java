@@ -24,7 +24,8 @@ public interface Directory {
 
     /**
      * A new reference for a lane, which {@link #service} gives from now on. Use it once the earlier one has broken, as after
-     * {@code ServiceFull}, and later calls may run without the ones that failed. Calls on the two references have no order.
+     * {@code ServiceFull}, and later calls may run without the ones that failed. Until it has settled,
+     * its calls have no order with the earlier ones.
      */
     <T extends Remote> T renewService(String name, Class<T> type, String lane);
 

@@ -161,7 +161,7 @@ public final class SimCommand implements Callable<Integer> {
         setting = new SplittableRandom(ofSeed * 89).nextBoolean() ? setting.withArchive() : setting;
         setting = new SplittableRandom(ofSeed * 103).nextInt(VERSIONS_EVERY) == 0 ? setting.withVersions() : setting;
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
-                ? setting.withEvents().withServices()
+                ? setting.withEvents().withLanes().withServices()
                 : setting;
         setting = new SplittableRandom(ofSeed * 97).nextInt(PAUSES_EVERY) == 0 ? setting.withPause() : setting;
         return moves ? setting.withMoves() : setting;

@@ -2,6 +2,7 @@ package dev.vatline.runtime;
 
 import dev.vatline.base.Versions;
 import java.util.List;
+import java.util.Set;
 
 /** The cluster's kernels, as this node knows them. Any kernel's thread may call it, and it must not block. */
 public interface Topology {
@@ -85,13 +86,12 @@ public interface Topology {
         return Long.MAX_VALUE;
     }
 
-    /** The holders whose requests carry their caller: names, or prefixes that end in {@code *}. */
-    default List<String> callers() {
-        return List.of();
+    default Callers callers() {
+        return Callers.NONE;
     }
 
-    /** Asks, without waiting, for every holder to be among the {@link #callers} if none is. */
-    default void askForCallers() {}
+    /** Asks, without waiting, for these methods to be among the {@link #callers}, and perhaps for every holder if none is. */
+    default void askForCallers(Set<String> methods, boolean needsHolders) {}
 
     /** How long a recorded turn is kept. */
     default long historyMillis() {

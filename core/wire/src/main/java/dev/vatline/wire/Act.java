@@ -59,6 +59,12 @@ public sealed interface Act {
     record Label(long reference, LabelId label) implements OfVat {}
 
     /**
+     * Makes an object that this turn has made one of a kin, which every copy of the reference names. What one vat or client sends to
+     * kindred objects is delivered in the order sent, and its references to them break together. From cluster version 6 on.
+     */
+    record Kin(long object, LabelId label) implements OfVat {}
+
+    /**
      * Lets the turn's last send on a reference pass a cut, if an earlier one of this turn was taken. That send is small, and only asks
      * when those have arrived. This act comes just before it.
      */

@@ -2,6 +2,9 @@ package dev.vatline.wire;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,11 @@ public record Requester(
     private static final int HAS_KEY = 1;
     private static final int IS_DIRECT = 2;
     private static final int HAS_STORY = 4;
+
+    /** The key is a UUID in its usual form, and takes 17 bytes in place of 37. */
+    private static final int HAS_UUID = 8;
+
+    private static final String UUID_FORM = "00000000-0000-0000-0000-000000000000";
 
     /**
      * The key under which a turn is recorded.
@@ -68,9 +76,16 @@ public record Requester(
     }
 
     public void write(Encoder out) {
-        out.tag((key == null ? 0 : HAS_KEY) | (isDirect ? IS_DIRECT : 0) | (story == null ? 0 : HAS_STORY))
+        int keyForm = key == null ? 0 : isUuid(key) ? HAS_UUID : HAS_KEY;
+        out.tag(keyForm | (isDirect ? IS_DIRECT : 0) | (story == null ? 0 : HAS_STORY))
                 .text(holder);
-        if (key != null) {
+        if (key != null && keyForm == HAS_UUID) {
+            UUID uuid = UUID.fromString(key);
+            out.bytes(ByteBuffer.allocate(2 * Long.BYTES)
+                    .putLong(uuid.getMostSignificantBits())
+                    .putLong(uuid.getLeastSignificantBits())
+                    .array());
+        } else if (key != null) {
             out.text(key);
         }
         if (story != null) {
@@ -79,11 +94,30 @@ public record Requester(
     }
 
     public static Requester read(Decoder in) {
-        int parts = in.below(2 * HAS_STORY);
+        int parts = in.below(2 * HAS_UUID);
         return new Requester(
                 in.text(),
-                (parts & HAS_KEY) == 0 ? null : in.text(),
+                (parts & HAS_UUID) != 0 ? uuidIn(in.bytes()) : (parts & HAS_KEY) == 0 ? null : in.text(),
                 (parts & IS_DIRECT) != 0,
                 (parts & HAS_STORY) == 0 ? null : new Story(in.text(), in.count()));
+    }
+
+    private static boolean isUuid(String key) {
+        boolean fits = key.length() == UUID_FORM.length();
+        for (int i = 0; fits && i < key.length(); i++) {
+            char next = key.charAt(i);
+            fits = UUID_FORM.charAt(i) == '-'
+                    ? next == '-'
+                    : (next >= '0' && next <= '9') || (next >= 'a' && next <= 'f');
+        }
+        return fits;
+    }
+
+    private static String uuidIn(byte[] bytes) {
+        if (bytes.length != 2 * Long.BYTES) {
+            throw new MalformedException("a UUID has " + bytes.length + " bytes");
+        }
+        ByteBuffer halves = ByteBuffer.wrap(bytes);
+        return new UUID(halves.getLong(), halves.getLong()).toString();
     }
 }

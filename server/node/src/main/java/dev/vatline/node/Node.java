@@ -130,8 +130,7 @@ public final class Node implements Acceptor {
                 .toList());
 
         load = new LoadMonitor(machine, shards, tuning.balances());
-        self.setCallersRequest(
-                () -> administer(new AdminRequest.Amend(new MetadataChange.Callers(Grant.ALL, true)), _ -> {}));
+        self.setCallersRequest(change -> administer(new AdminRequest.Amend(change), _ -> {}));
         self.setDefaultQuota(kernel -> load.defaultQuotaBytes(self.map().kernel(kernel)));
         PeerRouter peers = shards.first().peers;
         var folder = new OwnFolder(firstLoop, machine.storage(), machine.seed());

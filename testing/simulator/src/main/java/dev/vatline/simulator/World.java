@@ -156,7 +156,8 @@ public final class World {
     /** Has every request carry its caller, for vats on the class path. Deploying a program that asks for one does this by itself. */
     public void carryCallers() {
         AdminClient operator = operator(map().node(0).region());
-        var _ = await(operator.ask(new AdminRequest.Amend(new MetadataChange.Callers(List.of("*"), false))))
+        var _ = await(operator.ask(
+                        new AdminRequest.Amend(new MetadataChange.Callers(List.of("*"), false, List.of("*")))))
                 .expect(AdminReply.Done.class);
         var _ = await(operator.awaitMap(AdminClient.ELECTION_PATIENCE));
     }

@@ -18,23 +18,28 @@ public record Context(
         byte @Nullable [] grant,
         @Nullable Charge charge,
         @Nullable CallId id,
-        @Nullable Requester requester) {
+        @Nullable Requester requester,
+        @Nullable Sender sender) {
     private static final int TRACED = 1;
     private static final int IDENTIFIED = 2;
     private static final int REQUESTED = 4;
+    private static final int SENT = 8;
 
     public Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
-        this(trace, grant, charge, null, null);
+        this(trace, grant, charge, null, null, null);
     }
 
     /** For the rest of the chain, whose messages have the next serial numbers. */
     public Context ofRest(@Nullable Trace turn) {
         CallId next = id == null ? null : id.next();
-        return new Context(turn, grant, charge, next, requester);
+        return new Context(turn, grant, charge, next, requester, null);
     }
 
     void write(Encoder out) {
-        out.tag((trace == null ? 0 : TRACED) | (id == null ? 0 : IDENTIFIED) | (requester == null ? 0 : REQUESTED));
+        out.tag((trace == null ? 0 : TRACED)
+                | (id == null ? 0 : IDENTIFIED)
+                | (requester == null ? 0 : REQUESTED)
+                | (sender == null ? 0 : SENT));
         if (trace != null) {
             trace.write(out);
         }
@@ -44,14 +49,18 @@ public record Context(
         if (requester != null) {
             requester.write(out);
         }
+        if (sender != null) {
+            sender.write(out);
+        }
         out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
 
     static Context read(Decoder in) {
-        int parts = in.below(2 * REQUESTED);
+        int parts = in.below(2 * SENT);
         Trace trace = (parts & TRACED) == 0 ? null : Trace.read(in);
         CallId id = (parts & IDENTIFIED) == 0 ? null : new CallId(in.number(), in.name());
         Requester requester = (parts & REQUESTED) == 0 ? null : Requester.read(in);
-        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester);
+        Sender sender = (parts & SENT) == 0 ? null : Sender.read(in);
+        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester, sender);
     }
 }

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -22,6 +23,11 @@ public sealed interface Copy {
     int SETTLED = 1;
     int WITH_FENCE = 2;
 
+    /** Stands where an object's home would. */
+    int KIN_FOLLOWS = Names.MAX_KERNELS;
+
+    int KIN_BYTES = 24;
+
     long name();
 
     /**
@@ -30,8 +36,18 @@ public sealed interface Copy {
      * @param home where its giver sends to, which its vat may have left
      * @param weight its share of the home's count
      * @param fence what the recipient's frames must follow
+     * @param kin see {@link dev.vatline.wire.Act.Kin}
      */
-    record OfObject(long name, int home, long weight, long[] fence) implements Copy {}
+    record OfObject(
+            long name,
+            int home,
+            long weight,
+            long[] fence,
+            @Nullable LabelId kin) implements Copy {
+        public OfObject(long name, int home, long weight, long[] fence) {
+            this(name, home, weight, fence, null);
+        }
+    }
 
     /**
      * An unresolved promise. The giver has sent a watch for the recipient's kernel, and that added one to its count.
@@ -65,7 +81,8 @@ public sealed interface Copy {
         for (int i = 0; i < copies.size(); i++) {
             total += FIXED_BYTES
                     + switch (copies.get(i)) {
-                        case OfObject object -> (long) Long.BYTES * object.fence.length;
+                        case OfObject object ->
+                            (long) Long.BYTES * object.fence.length + (object.kin == null ? 0 : KIN_BYTES);
                         case OfPromise promise ->
                             (long) Long.BYTES * promise.fence.length + (promise.past == null ? 0 : Past.BYTES);
                         case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();
@@ -78,7 +95,10 @@ public sealed interface Copy {
         out.name(name());
         switch (this) {
             case OfObject object -> {
-                if (object.home != Names.maker(object.name)) {
+                if (object.kin != null) {
+                    object.kin.write(out.number(0).number(KIN_FOLLOWS));
+                    out.number(object.home);
+                } else if (object.home != Names.maker(object.name)) {
                     out.number(0).number(object.home);
                 }
                 out.number(object.weight).names(object.fence);
@@ -120,12 +140,14 @@ public sealed interface Copy {
     /** A zero in place of the weight says that a home comes first. Without one, the home is the maker. */
     private static OfObject readObject(long name, Decoder in) {
         int first = in.count();
-        int home = first == 0 ? in.below(Names.MAX_KERNELS) : Names.maker(name);
+        int home = first == 0 ? in.below(KIN_FOLLOWS + 1) : Names.maker(name);
+        LabelId kin = home == KIN_FOLLOWS ? LabelId.read(in) : null;
+        home = kin == null ? home : in.below(Names.MAX_KERNELS);
         int weight = first == 0 ? in.count() : first;
         if (weight == 0) {
             throw new MalformedException("a copy has no weight");
         }
-        return new OfObject(name, home, weight, in.names());
+        return new OfObject(name, home, weight, in.names(), kin);
     }
 
     /** Reads the copies of a value, and checks that they leave out nothing that it or they mention. */

@@ -124,6 +124,7 @@ public final class GraphScan {
                     LAST_REPAIR,
                     KEPT_ANSWERS,
                     LABELS,
+                    KIN,
                     UNDONE_CALLS,
                     WHEREABOUTS,
                     DEPARTED_OBJECTS,

@@ -94,6 +94,7 @@ public final class Hosting {
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
+        protocol.sending.needsCaller = surroundings::needsCaller;
         protocol.connections.isStopped = moves::isStopped;
         protocol.connections.isAwaited = moves::isAwaited;
         meters = new VatMeters(store, vats, agenda);

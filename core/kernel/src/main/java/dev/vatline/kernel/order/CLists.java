@@ -35,6 +35,7 @@ public final class CLists {
 
     public SettledListener whenSettled = (holder, promise) -> {};
 
+    public final Kin kin;
     public final Labels labels;
 
     final Drops drops = new Drops(this::addLot);
@@ -57,7 +58,8 @@ public final class CLists {
         entries = store.table(Space.ENTRIES, Entry::write, handles::readEntry);
         fences = new FenceNotes(store, links, entries);
         entries.attach(fences);
-        labels = new Labels(store, entries);
+        kin = new Kin(store, entries, handles);
+        labels = new Labels(store, entries, handles, kin);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
                 (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),
@@ -189,6 +191,9 @@ public final class CLists {
             doubt(holder, copy.name());
         }
         handles.join(entry.handle, copy);
+        if (copy.kin() != null) {
+            kin.add(holder, entry, copy.kin());
+        }
         return entry;
     }
 
@@ -211,6 +216,7 @@ public final class CLists {
 
     void remove(long holder, Entry entry) {
         labels.remove(holder, entry);
+        kin.remove(holder, entry);
         entries.remove(holder, entry.handle.name);
         fences.forget(holder, entry);
         objects -= Names.isPromise(entry.handle.name) ? 0 : 1;
@@ -228,6 +234,7 @@ public final class CLists {
         }
         count(before, -1);
         labels.replaceCopy(vat, before, entry);
+        kin.replaceCopy(vat, before, entry);
         if (entry != null) {
             count(entries.add(vat, name, entry), 1);
         }

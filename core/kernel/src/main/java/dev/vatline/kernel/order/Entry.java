@@ -108,6 +108,9 @@ public final class Entry {
     /** Why a labelled reference is broken, as far as its vat has heard. */
     Outcome.@Nullable Failure labelBreak;
 
+    /** For an object with a kin, if the holder keeps an order. */
+    Kin.@Nullable Member member;
+
     /** These four are for {@link FenceNotes}, and are not stored. The number of the last note that has its fence. */
     long note;
 
@@ -248,9 +251,12 @@ public final class Entry {
 
     void write(Encoder out, boolean hasFence) {
         handle.write(out, hasFence);
+        if (handle.kin != null) {
+            out.optional(member, Kin.Member::write);
+        }
         out.number(mentions).number(lastFrame).number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0));
         if (label != null) {
-            out.number(LABEL_FOLLOWS).number(label.high()).number(label.low());
+            label.write(out.number(LABEL_FOLLOWS));
             out.optional(labelBreak, Outcome::write);
         }
         out.number(kept).number(keeper).optional(cut, Outcome::write);
@@ -270,6 +276,7 @@ public final class Entry {
 
     static Entry read(Decoder in) {
         Entry entry = new Entry(Handle.read(in));
+        entry.member = entry.handle.kin == null ? null : in.optional(Kin.Member::read);
         entry.mentions = in.number();
         entry.lastFrame = in.number();
         int originAndLingering = in.count();
@@ -277,7 +284,7 @@ public final class Entry {
         entry.isLingering = originAndLingering % 2 == 1;
         entry.kept = in.number();
         if (entry.kept == LABEL_FOLLOWS) {
-            entry.label = new LabelId(in.number(), in.number());
+            entry.label = LabelId.read(in);
             entry.labelBreak = in.optional(Outcome::readFailure);
             entry.kept = in.number();
         }

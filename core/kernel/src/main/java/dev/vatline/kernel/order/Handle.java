@@ -9,12 +9,17 @@ import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
+import dev.vatline.wire.LabelId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */
 public final class Handle {
+    /** Stands where the home would, so a handle with no kin has the form that it had before version 6. */
+    private static final int KIN_FOLLOWS = Names.MAX_KERNELS;
+
     final long name;
 
     /** Unknown, and of no use, for a promise that had settled before it arrived. */
@@ -35,6 +40,10 @@ public final class Handle {
     /** The frame that asked the home for more weight, until that weight is added. For a promise: the last one that counts this handle or a copy of it. */
     long refill = Position.NONE;
 
+    /** See {@link Kin}. */
+    @Nullable
+    LabelId kin;
+
     Handle(long name, int home, long[] fence, long weight) {
         this.name = name;
         this.home = home;
@@ -43,7 +52,14 @@ public final class Handle {
     }
 
     static Handle of(Copy.OfObject copy) {
-        return new Handle(copy.name(), copy.home(), copy.fence(), copy.weight());
+        Handle handle = new Handle(copy.name(), copy.home(), copy.fence(), copy.weight());
+        handle.kin = copy.kin();
+        return handle;
+    }
+
+    /** A copy of an object's handle, with weight that has been counted already. */
+    Copy.OfObject copy(long share) {
+        return new Copy.OfObject(name, home, share, fence(), kin);
     }
 
     static Handle of(Copy.OfPromise copy) {
@@ -136,12 +152,20 @@ public final class Handle {
     }
 
     void write(Encoder out, boolean hasFence) {
-        out.name(name).number(home).names(hasFence ? fence() : Fence.NONE).number(weight);
+        out.name(name);
+        if (kin != null) {
+            kin.write(out.number(KIN_FOLLOWS));
+        }
+        out.number(home).names(hasFence ? fence() : Fence.NONE).number(weight);
         out.name(hasFence ? aside : Position.NONE).name(refill);
     }
 
     static Handle read(Decoder in) {
-        Handle handle = new Handle(in.name(), in.count(), in.names(), in.number());
+        long name = in.name();
+        int first = in.count();
+        LabelId kin = first == KIN_FOLLOWS ? LabelId.read(in) : null;
+        Handle handle = new Handle(name, kin == null ? first : in.count(), in.names(), in.number());
+        handle.kin = kin;
         handle.aside = in.name();
         handle.refill = in.name();
         return handle;

@@ -83,6 +83,12 @@ public final class Handles {
         return post(handle, order).fill(frame);
     }
 
+    /** The positions in a handle's fence that are not known to have passed. */
+    long[] unpassed(Handle handle) {
+        handle.prune(links);
+        return handle.fence();
+    }
+
     boolean isAtHome(Handle handle) {
         return handle.home == self;
     }
@@ -200,10 +206,11 @@ public final class Handles {
         steer(handle);
         handle.prune(links);
         if (Names.isHost(handle.name)) {
-            return new Copy.OfObject(handle.name, handle.home, 1, handle.fence());
+            return handle.copy(1);
         }
         if (handle.home == self && exports.isHere(handle.name)) {
-            return mint(handle.name, handle.fence());
+            exports.hold(handle.name, MINTED_WEIGHT);
+            return handle.copy(MINTED_WEIGHT);
         }
         if (handle.refill == Position.NONE && handle.weight < LOW_WEIGHT) {
             handle.refill = emit(handle, Order.LAZY, new Frame.Count(handle.name, REFILL_WEIGHT));
@@ -213,7 +220,7 @@ public final class Handles {
         }
         long share = (long) Math.sqrt((double) handle.weight);
         handle.weight -= share;
-        return new Copy.OfObject(handle.name, handle.home, share, handle.fence());
+        return handle.copy(share);
     }
 
     /** Forks a promise's handle, for a place that will forward to it. */
@@ -273,7 +280,7 @@ public final class Handles {
         }
         Handle handle = open(Handle.of(object));
         steer(handle);
-        return new Copy.OfObject(handle.name, handle.home, handle.weight, handle.fence());
+        return handle.copy(handle.weight);
     }
 
     /** Has the kernel that a vat has left delete one of that vat's tickets. */

@@ -14,29 +14,36 @@ import org.jspecify.annotations.Nullable;
  * Finds a vat's references by their {@linkplain dev.vatline.wire.Act.Label labels}.
  *
  * <p>A label is part of one entry, so it moves and ends with that entry, and the table here is only an index. A promise
- * hands its label to the object that it settles to, since the vat may keep only that object.
+ * hands its label to the object that it settles to, since the vat may keep only that object. A reference whose {@link Kin} is
+ * that label stands in while no entry has it.
  */
 public final class Labels {
     private final Table<Entry> entries;
     private final Table<Long> index;
+    private final Handles handles;
+    private final Kin kin;
 
-    Labels(Store store, Table<Entry> entries) {
+    Labels(Store store, Table<Entry> entries, Handles handles, Kin kin) {
+        this.handles = handles;
+        this.kin = kin;
         this.entries = entries;
         index = store.table(Space.LABELS, (name, out) -> out.name(name), Decoder::name);
     }
 
     public boolean isEmpty() {
-        return index.size() == 0;
+        return index.size() == 0 && kin.isEmpty();
     }
 
     /** The usable reference that has a label, or {@link Names#NONE}. */
     public long find(long vat, LabelId label) {
-        Long name = index.peek(vat, slotOf(label));
+        Long name = index.peek(vat, label.slot());
         Entry entry = name == null ? null : entries.peek(vat, name);
-        return entry != null && label.equals(entry.label) && entry.isUsable() ? entry.handle.name : Names.NONE;
+        return entry != null && label.equals(entry.label) && entry.isUsable()
+                ? entry.handle.name
+                : kin.findUsable(vat, label);
     }
 
-    /** Whether a reference has a label, or is a promise that has settled to an object with one. */
+    /** Whether a reference has a label or a kin, or is a promise that has settled to such an object. */
     public boolean covers(long vat, long name) {
         return bearerOf(vat, name) != null;
     }
@@ -44,27 +51,33 @@ public final class Labels {
     /** The {@linkplain dev.vatline.wire.Act.NoteBreak break} that is noted beside a reference's label. */
     public Outcome.@Nullable Failure breakOf(long vat, long name) {
         Entry bearer = bearerOf(vat, name);
-        return bearer == null ? null : bearer.labelBreak;
+        return bearer == null || bearer.label == null ? null : bearer.labelBreak;
     }
 
     public void noteBreak(long vat, long name, Outcome.@Nullable Failure failure) {
         Entry bearer = bearerOf(vat, name);
-        if (bearer != null) {
+        if (bearer != null && bearer.label != null) {
             Objects.requireNonNull(entries.edit(vat, bearer.handle.name)).labelBreak = failure;
         }
     }
 
     private @Nullable Entry bearerOf(long vat, long name) {
         Entry entry = isEmpty() ? null : entries.peek(vat, name);
-        if (entry == null || entry.label != null) {
+        if (entry == null || entry.label != null || entry.member != null) {
             return entry;
         }
         return entry.outcome instanceof Outcome.Reference(long object) ? bearerOf(vat, object) : null;
     }
 
+    /** A promise is a request for a new reference, which replaces those that the vat holds. */
     public void put(long vat, Entry entry, LabelId label) {
+        if (entry.isUnresolved()) {
+            kin.replaceAll(vat, label);
+        } else if (label.equals(entry.label)) {
+            return;
+        }
         remove(vat, entry);
-        Long earlier = index.put(vat, slotOf(label), entry.handle.name);
+        Long earlier = index.put(vat, label.slot(), entry.handle.name);
         if (earlier != null) {
             Objects.requireNonNull(entries.edit(vat, earlier)).label = null;
         }
@@ -73,11 +86,14 @@ public final class Labels {
         handOver(vat, entry);
     }
 
-    /** Moves the label of a promise that has settled to an object. */
+    /** Moves the label of a promise that has settled to another vat's object. */
     void handOver(long vat, Entry promise) {
         LabelId label = promise.label;
         if (label != null && promise.outcome instanceof Outcome.Reference(long object)) {
-            put(vat, Objects.requireNonNull(entries.edit(vat, object)), label);
+            Entry value = Objects.requireNonNull(entries.edit(vat, object));
+            if (!handles.isOwn(vat, value.handle)) {
+                put(vat, value, label);
+            }
         }
     }
 
@@ -92,17 +108,13 @@ public final class Labels {
             unindex(vat, before);
         }
         if (after != null && after.label != null) {
-            index.put(vat, slotOf(after.label), after.handle.name);
+            index.put(vat, after.label.slot(), after.handle.name);
         }
     }
 
     private void unindex(long vat, Entry entry) {
-        if (entry.label != null && Objects.equals(index.peek(vat, slotOf(entry.label)), entry.handle.name)) {
-            index.remove(vat, slotOf(entry.label));
+        if (entry.label != null && Objects.equals(index.peek(vat, entry.label.slot()), entry.handle.name)) {
+            index.remove(vat, entry.label.slot());
         }
-    }
-
-    private static long slotOf(LabelId label) {
-        return label.high() >>> 1;
     }
 }

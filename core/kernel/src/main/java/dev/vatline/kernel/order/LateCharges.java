@@ -81,7 +81,12 @@ final class LateCharges {
         }
         boolean isEmpty = charge.bytes() == 0 && charge.tab() == Names.NONE;
         return new Context(
-                context.trace(), context.grant(), isEmpty ? null : charge, context.id(), context.requester());
+                context.trace(),
+                context.grant(),
+                isEmpty ? null : charge,
+                context.id(),
+                context.requester(),
+                context.sender());
     }
 
     /** Gives a source back all that it has counted for a call. */

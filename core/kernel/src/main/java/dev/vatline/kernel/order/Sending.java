@@ -20,11 +20,13 @@ import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a vat can do through its c-list: make promises, send calls, use resolvers, and answer the calls that it gets. */
@@ -51,6 +53,9 @@ public final class Sending {
         /** The sender only returns it: a tail call. */
         record Returned(Reply reply) implements Result {}
     }
+
+    /** See {@link dev.vatline.kernel.turn.Surroundings#needsCaller}. */
+    public BiPredicate<Value, Boolean> needsCaller = (_, _) -> true;
 
     private final int self;
     private final CallIds callIds;
@@ -135,6 +140,7 @@ public final class Sending {
         }
         Entry direct = name == target ? entry : clists.use(vat, name);
         Handle through = direct.handle;
+        clists.kin.beforeSend(vat, direct);
         handles.steer(through);
         Outcome.Failure cut = passesCut ? null : packing.cutOf(vat, entry);
         if (cut == null && !passesCut && actor.mayBeCut()) {
@@ -152,7 +158,7 @@ public final class Sending {
         if (actor.trails != null) {
             actor.trails.noteTaken(target);
         }
-        Context context = context(actor, through, messages, entry.via);
+        Context context = context(actor, direct, messages, entry.via);
         Call.Tag tag = entry.isUnresolved() ? new Call.Tag(entry.ticket, ++entry.calls) : null;
         Relay.Draft draft = new Relay.Draft(
                 through,
@@ -212,6 +218,7 @@ public final class Sending {
     public void renew(long vat, long reference) {
         Entry entry = clists.use(vat, reference);
         Entry direct = entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object) : entry;
+        clists.kin.follow(vat, direct);
         entry.cut = null;
         direct.cut = null;
         clists.labels.noteBreak(vat, reference, null);
@@ -290,7 +297,8 @@ public final class Sending {
     }
 
     /** A host works for all of its kernel's vats and clients, so it is neither slowed nor cut. Its sends count against whoever asked. */
-    private Context context(Actor actor, Handle through, List<Value> messages, long[] via) {
+    private Context context(Actor actor, Entry direct, List<Value> messages, long[] via) {
+        Handle through = direct.handle;
         long sizeBytes = Pruning.excessBytes(via);
         for (Value message : messages) {
             sizeBytes += sizeBytes(actor.vat(), message);
@@ -305,7 +313,22 @@ public final class Sending {
                 Names.isHost(through.name) ? actor.grant() : null,
                 charge,
                 callIds.take(messages.size()),
-                actor.requesterOfCall());
+                requesterOf(actor, through.name, messages),
+                Kin.takeSender(actor.vat(), direct));
+    }
+
+    /** A request is judged as it enters. One that a program passes on, or that is in a story, is always carried. */
+    private @Nullable Requester requesterOf(Actor actor, long target, List<Value> messages) {
+        Requester requester = actor.requesterOfCall();
+        if (requester == null || requester.story() != null || !(actor.isClient() || Names.isHost(actor.object()))) {
+            return requester;
+        }
+        for (int i = 0; i < messages.size(); i++) {
+            if (needsCaller.test(messages.get(i), i == 0 && Names.isHost(target))) {
+                return requester;
+            }
+        }
+        return null;
     }
 
     /** Makes a promise that has no resolver, for the kernel to settle. */

@@ -109,7 +109,9 @@ public record Shortening(
             boolean canCount = knowsPredecessors(entry, isAnswer);
             reach = canCount ? Frame.Reach.SPLICE : Frame.Reach.MARKER;
             Frame splice = new Frame.Splice(object, entry.ticket, canCount ? entry.calls : Frame.Splice.UNTIL_CLOSED);
-            Handle value = clists.use(holder, object).handle;
+            Entry direct = clists.use(holder, object);
+            clists.kin.beforeSplice(holder, direct);
+            Handle value = direct.handle;
             handles.steer(value);
             long position = handles.emit(value, Handles.Order.FENCED, splice);
             // The entry lingers until this passes. If it went, a new copy would not know of the calls on the old path.

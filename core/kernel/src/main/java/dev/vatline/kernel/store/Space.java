@@ -173,6 +173,8 @@ public enum Space {
     OLD_SKIPS(85),
     /** (deadline, id): the alarm of a line of timers, for a time that is crowded. From version 6 on. */
     CROWDED_ALARMS(86),
+    /** (vat, first half of a label): its entry of that kin that was called last. From version 6 on. */
+    KIN(87),
     /** (number, this kernel): the fences that one batch's sends left, which their entries' rows lack. From version 6 on. */
     FENCE_NOTES(88);
 

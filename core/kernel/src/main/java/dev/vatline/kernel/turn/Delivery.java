@@ -3,6 +3,7 @@ package dev.vatline.kernel.turn;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Sender;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
@@ -52,6 +53,10 @@ public interface Delivery {
 
     /** The client's request that the turn stems from, if that is known. */
     default @Nullable Requester requester() {
+        return null;
+    }
+
+    default @Nullable Sender sender() {
         return null;
     }
 
@@ -158,7 +163,7 @@ public interface Delivery {
         return Names.NONE;
     }
 
-    /** Whether a reference has a label, or has settled to an object that has. */
+    /** Whether a reference has a label or a kin, or has settled to an object that has. */
     default boolean isLabelled(long reference) {
         return false;
     }

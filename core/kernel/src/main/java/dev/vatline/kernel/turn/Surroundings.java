@@ -107,6 +107,11 @@ public interface Surroundings {
         return false;
     }
 
+    /** Whether a message from outside can lead to a program that asks for its caller. */
+    default boolean needsCaller(Value message, boolean isForHost) {
+        return true;
+    }
+
     /** The message that has a host offer a topic's entries to its subscribers, or null if there is none. */
     default @Nullable Value requestToOffer(String topic) {
         return null;

@@ -198,6 +198,8 @@ public record Effects(
             case Act.MoveVat move -> moveVat.accept(move);
             case Act.Label(long reference, LabelId label) ->
                 protocol.clists.labels.put(actor.vat(), protocol.clists.use(actor.vat(), reference), label);
+            case Act.Kin(long object, LabelId label) ->
+                protocol.clists.kin.add(actor.vat(), protocol.clists.use(actor.vat(), object), label);
             case Act.NoteBreak note -> protocol.clists.labels.noteBreak(actor.vat(), note.reference(), note.failure());
             case Act.Locate(long object) -> protocol.sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {

@@ -168,6 +168,7 @@ public final class Rules {
             case Act.Renew(long reference) -> use(reference);
             case Act.Trail(long reference) -> use(reference);
             case Act.NoteBreak note -> use(note.reference());
+            case Act.Kin kin -> touch(kin.object());
             case Act.Label label -> use(label.reference());
             case Act.Locate(long object) -> {
                 require(Names.kind(object) == Names.Kind.OBJECT, "is not an object", object);

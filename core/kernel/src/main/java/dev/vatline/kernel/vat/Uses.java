@@ -92,6 +92,7 @@ final class Uses {
             case Act.Renew(long name) -> escape(name);
             case Act.Trail(long name) -> escape(name);
             case Act.NoteBreak note -> escape(note.reference());
+            case Act.Kin kin -> escape(kin.object());
             case Act.Label label -> escape(label.reference());
             case Act.Keep(long name) -> escape(name);
             case Act.Answer answer -> escape(answer.outcome().references());

@@ -287,8 +287,8 @@ interface Calls {
     }
 
     interface OfCallerSwitch {
-        /** At every kernel. It answers once that kernel's requests carry their callers. From cluster version 6 on. */
-        Promise<Void> awaitCallers();
+        /** At every kernel. The methods of its programs that share one of these. If those are listed, it first waits to hear so. From cluster version 6 on. */
+        Promise<Set<String>> methodsLeadingTo(Set<String> methods, boolean asks, boolean areListed);
     }
 
     /** At the topic's shard. These and the feeder's are sent from cluster version 6. */

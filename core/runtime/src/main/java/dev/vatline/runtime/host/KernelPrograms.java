@@ -29,6 +29,7 @@ import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.Trial;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -49,6 +50,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
+    /** The hosts' methods that make no call of a program's, though a chain may go on from their results. */
+    private static final Set<String> LOOKUPS = Set.of("lookup", "lookupUnordered", "service", "find", "findHere");
+
     /** A program as this kernel has it, with those of its jars that have been needed, by digest. */
     private record Installed(Installation installation, Trials trials, Map<String, Version> versions) {}
 
@@ -140,7 +144,15 @@ public final class KernelPrograms implements Programs, Surroundings {
 
     @Override
     public boolean carriesCaller(String holder) {
-        return Grant.matches(topology.callers(), holder);
+        return Grant.matches(topology.callers().holders(), holder);
+    }
+
+    @Override
+    public boolean needsCaller(Value message, boolean isForHost) {
+        String method = Values.methodOf(message);
+        return isForHost
+                ? !LOOKUPS.contains(method)
+                : method.equals(Order.CONSTRUCTOR) || topology.callers().has(method);
     }
 
     @Override

@@ -125,7 +125,7 @@ record Registry(
      */
     Promise<ProgramInfo> release(
             String name, byte[] jar, Optional<Schema> schema, List<String> names, IntFunction<Goal> goal) {
-        new CallerSwitch(hosts).requireOn(jar);
+        callers().requireOn(jar);
         String digest = Jar.digest(jar);
         noteJudged(name, Set.of(digest));
         Registration before = programs.get(name);
@@ -149,9 +149,13 @@ record Registry(
     public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent, Optional<DeployOptions> options) {
         check(program, jar, intent, options.orElse(DeployOptions.NONE));
         if (hosts.topology().clusterVersion() < Versions.V6) {
-            new CallerSwitch(hosts).requireOn(jar);
+            callers().requireOn(jar);
         }
         return Promise.done();
+    }
+
+    CallerSwitch callers() {
+        return new CallerSwitch(programs, jars, hosts);
     }
 
     /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if some vats run that jar. */

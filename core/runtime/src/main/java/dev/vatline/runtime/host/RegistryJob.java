@@ -21,7 +21,7 @@ record RegistryJob(
             new Parts.Maker<>(Releases.class, RegistryJob::releases),
             new Parts.Maker<>(
                     TrialReleases.class, parts -> new TrialReleases(registry(parts), releases(parts), parts.hosts)),
-            new Parts.Maker<>(CallerSwitch.class, parts -> new CallerSwitch(parts.hosts)),
+            new Parts.Maker<>(CallerSwitch.class, parts -> registry(parts).callers()),
             new Parts.Maker<>(SchemaHistory.class, RegistryJob::past),
             new Parts.Maker<>(StoredVersions.class, RegistryJob::versions));
 

@@ -21,7 +21,7 @@ record Releases(Registry registry, Loading loading, Adopting adopting, Hosts hos
         Promise<ProgramInfo> released = whenReady(
                 program,
                 stored,
-                new CallerSwitch(hosts).before(stored),
+                registry.callers().before(stored),
                 steps -> steps.releaseNow(program, stored, intent, reach, options));
         return options.orElse(DeployOptions.NONE).adopts()
                 ? hosts.after(released).adoptReleased(released)

@@ -17,6 +17,7 @@ import dev.vatline.values.directory.TrialRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The {@link HostSteps}, by the part that runs them. They are saved under these names. */
 interface Steps {
@@ -215,9 +216,12 @@ interface Steps {
     }
 
     interface OfCallerSwitch {
-        Promise<Void> switchCallersOn(int looksLeft);
+        Promise<Void> methodsGathered(
+                Set<String> methods, boolean asks, boolean areListed, List<Promise<Set<String>>> answers);
 
-        Promise<Void> lookForCallers(int looksLeft);
+        Promise<Void> switchCallersOn(Set<String> methods, boolean asks, int looksLeft);
+
+        Promise<Set<String>> lookForCallers(Set<String> methods, boolean asks, int looksLeft);
 
         Promise<Void> callersHeard();
     }

@@ -22,7 +22,7 @@ record TrialReleases(Registry registry, Releases releases, Hosts hosts)
         return releases.whenReady(
                 program,
                 stored,
-                request.onlyChecks() ? List.of() : new CallerSwitch(hosts).before(stored),
+                request.onlyChecks() ? List.of() : registry.callers().before(stored),
                 steps -> steps.releaseTrialNow(program, stored, request));
     }
 

@@ -2,6 +2,7 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Sender;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.TopicLog;
@@ -144,6 +145,11 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public @Nullable CallId callId() {
         return kernel.callId();
+    }
+
+    @Override
+    public @Nullable Sender sender() {
+        return kernel.sender();
     }
 
     @Override

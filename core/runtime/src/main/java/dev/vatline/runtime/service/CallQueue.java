@@ -9,6 +9,7 @@ import dev.vatline.api.Resolver;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.runtime.vat.TurnScope;
@@ -23,6 +24,7 @@ import dev.vatline.values.service.WorkerDesk.Batch;
 import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.values.service.WorkerDesk.Notice;
 import dev.vatline.values.service.WorkerDesk.Report;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import java.time.Instant;
@@ -101,6 +103,12 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** The calls that have deadlines of their own. From cluster version 6 on. */
     private final Table<Long, Expiry> expiries = table();
 
+    /** See {@link RefusedCallers}. */
+    private final Table<RefusedCallers.Caller, Long> refusalTimes = table();
+
+    private final Table<Long, RefusedCallers.Caller> refusalRing = table();
+    private final Table<String, RefusedCallers.Totals> refusalTotals = table();
+
     private final Map<Long, Integer> silentTicks = new TreeMap<>();
     private ServicePolicy policy;
     private long lastNumber;
@@ -120,7 +128,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public Remote lane(String lane) {
-        return new Lane(this, lane);
+        Lane made = new Lane(this, lane, lastNumber);
+        made.joinKin(ServiceProgram.scope());
+        return made;
     }
 
     @Override
@@ -167,26 +177,57 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer) {
-        long name = Objects.requireNonNull(References.handleOf(source)).name();
-        if (breaking.containsKey(name)) {
-            resolve(answer, Unattempted.behindARefusal());
-            return;
+        if (!refuses(source, false, answer)) {
+            add(lane, key, message, answer);
         }
-        if (isFull()) {
-            breaking.put(name, true);
+    }
+
+    /** A refusal breaks its source. */
+    private boolean refuses(AnyMethod source, boolean isBehindARefusal, Resolver<Object> answer) {
+        boolean isBreaking = isBreaking(source);
+        if (!isBreaking && !isBehindARefusal && !isFull()) {
+            return false;
+        }
+        breakOff(source);
+        resolve(
+                answer,
+                isBreaking || isBehindARefusal
+                        ? Unattempted.behindARefusal()
+                        : Unattempted.full(policy.backlogBytes()));
+        return true;
+    }
+
+    private boolean isBreaking(AnyMethod source) {
+        return breaking.containsKey(Lane.nameOf(source));
+    }
+
+    private void breakOff(AnyMethod source) {
+        if (!isBreaking(source)) {
+            breaking.put(Lane.nameOf(source), true);
             renew(source);
             source.breakOff();
         }
-        add(lane, key, message, answer);
+    }
+
+    @Override
+    public void hasRefused(Origin origin) {
+        refusedCallers().add(origin, ++lastNumber);
+    }
+
+    private RefusedCallers refusedCallers() {
+        return new RefusedCallers(refusalTimes, refusalRing, refusalTotals);
     }
 
     @Override
     public void acceptUntil(
-            AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis) {
-        long before = lastNumber;
-        acceptFrom(source, lane, key, message, answer);
+            AnyMethod source, Origin origin, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis) {
+        if (refuses(source, refusedCallers().hasBroken(origin), answer)) {
+            hasRefused(origin);
+            return;
+        }
+        add(origin.lane(), key, message, answer);
         long number = lastNumber;
-        if (number != before && calls.containsKey(number)) {
+        if (deadlineMillis != Act.Await.NEVER) {
             Timer timer = CurrentTurn.get()
                     .schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
             expiries.put(number, new Expiry(deadlineMillis, timer));
@@ -216,9 +257,15 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     @Override
-    public Promise<Void> flush(String lane, String caller) {
+    public Promise<Void> flush(AnyMethod source, Origin origin, String caller) {
         if (!caller.isEmpty()) {
-            callerRounds().attribute(lane, caller);
+            callerRounds().attribute(origin.lane(), caller);
+        }
+        // It may be the only message that names the sender of the calls before it.
+        if (origin.caller() != Names.NONE
+                && (isBreaking(source) || refusedCallers().hasBroken(origin))) {
+            breakOff(source);
+            hasRefused(origin);
         }
         return Promise.done();
     }

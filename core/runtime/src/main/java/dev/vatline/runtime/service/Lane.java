@@ -3,8 +3,11 @@ package dev.vatline.runtime.service;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.CallId;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Sender;
 import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
@@ -19,10 +22,12 @@ import dev.vatline.values.service.TimedCall;
 import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.topic.Subscriber;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
 final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.Forwarder {
@@ -40,9 +45,37 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
      */
     private final Table<String, Service> receipts = table();
 
-    Lane(Service service, String lane) {
+    /** Has one row if it was made at cluster version 6 or later. Such objects of one lane are kin, and share a chain of receipts. */
+    private final Table<String, Birth> birth = table();
+
+    /**
+     * @param number the queue's
+     * @param lostReceipt the lane's latest receipt, if that had failed. This object is then a renewal.
+     */
+    record Birth(long number, long lostReceipt) {}
+
+    Lane(Service service, String lane, long number) {
         this.service = service;
         this.lane = lane;
+        TurnScope scope = ServiceProgram.scope();
+        if (scope.delivery().keepsLabels()) {
+            long latest = scope.delivery().labelled(receiptLabel());
+            birth.put(
+                    "",
+                    new Birth(
+                            number, scope.delivery().settled(latest) instanceof Outcome.Failure ? latest : Names.NONE));
+        }
+    }
+
+    /** Comes once this is made. */
+    void joinKin(TurnScope scope) {
+        if (birth.containsKey("")) {
+            scope.add(
+                    new Act.Kin(
+                            scope.export(this).name(),
+                            new LaneName(scope.delivery().vatName(), lane).label()),
+                    0);
+        }
     }
 
     @Override
@@ -77,36 +110,49 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
             breakOff();
             return Outcome.Data.NOTHING;
         } else if (broken.containsKey("")) {
+            if (scope.delivery().sender() != null) {
+                behindItsCalls().hasRefused(origin(scope));
+            }
             return Unattempted.behindARefusal();
         } else if (message.references().length > WorkerDesk.MOST_REFERENCES
                 || bytesOf(message, scope) > WorkerDesk.MOST_BYTES
                 || !fitsABatch(message)) {
+            if (scope.delivery().sender() != null) {
+                var _ = behindItsCalls().flush(this, origin(scope), "");
+            }
             return Unattempted.tooLarge();
         }
-        Service receipt = receipts.get("");
+        Service receipt = latestReceipt();
         if (receipt != null && Promise.of(receipt).isSettled()) {
             if (!Promise.of(receipt).succeeded()) {
+                receipts.put("", receipt);
                 return Unattempted.behindALoss();
             }
-            receipts.remove("");
+            if (receipts.containsKey("")) {
+                receipts.remove("");
+            }
             receipt = null;
         }
         if (method.equals(LaneName.FLUSH)) {
-            return Outcomes.of(behindItsCalls().flush(lane, callerIn(message)), scope);
+            return Outcomes.of(behindItsCalls().flush(this, origin(scope), callerIn(message)), scope);
         }
         Deferred<Object> answer = newPromise();
         renew(service);
         CallId id = scope.delivery().callId();
         UUID key = id == null ? globalId() : Uuids.keyOf(id);
         Service queue = receipt == null ? service : receipt;
-        if (deadlineMillis == Act.Await.NEVER) {
-            queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
+        if (scope.delivery().keepsLabels()) {
+            queue.acceptUntil(this, origin(scope), key, Packed.of(message, scope), answer.resolver(), deadlineMillis);
         } else {
-            queue.acceptUntil(this, lane, key, Packed.of(message, scope), answer.resolver(), deadlineMillis);
+            queue.acceptFrom(this, lane, key, Packed.of(message, scope), answer.resolver());
         }
         // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
         if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
-            receipts.put("", queue.receipt());
+            Service next = queue.receipt();
+            receipts.put("", next);
+            if (birth.containsKey("")) {
+                scope.add(new Act.Label(nameOf(next), receiptLabel()), 0);
+            }
         }
         return Outcomes.of(answer.promise(), scope);
     }
@@ -120,8 +166,40 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     /** The queue, for a message that must follow every call that this has passed on. */
     private Service behindItsCalls() {
         renew(service);
-        Service receipt = receipts.get("");
+        Service receipt = latestReceipt();
         return receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
+    }
+
+    /** Its own if that has failed, and otherwise the last of its kin's. The call that one waits for holds the object that has it. */
+    private @Nullable Service latestReceipt() {
+        Service own = receipts.get("");
+        Birth made = birth.get("");
+        if (made == null
+                || (own != null
+                        && Promise.of(own).isSettled()
+                        && !Promise.of(own).succeeded())) {
+            return own;
+        }
+        TurnScope scope = ServiceProgram.scope();
+        long latest = scope.delivery().labelled(receiptLabel());
+        return latest == Names.NONE || latest == made.lostReceipt
+                ? own
+                : References.proxy(scope.handle(latest), Service.class);
+    }
+
+    /** No service has this name. */
+    private LabelId receiptLabel() {
+        return new LaneName("", lane).label();
+    }
+
+    private Service.Origin origin(TurnScope scope) {
+        Birth made = birth.get("");
+        Sender sender = Objects.requireNonNullElse(scope.delivery().sender(), new Sender(Names.NONE, false));
+        return new Service.Origin(lane, sender.vat(), sender.followsUnnamed(), made == null ? 0 : made.number);
+    }
+
+    static long nameOf(Remote reference) {
+        return Objects.requireNonNull(References.handleOf(reference)).name();
     }
 
     /** A client names none, and anyone may send anything. A wrong name costs only fairness. */
@@ -134,8 +212,7 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     }
 
     private boolean isQueueAtHand(TurnScope scope) {
-        long name = Objects.requireNonNull(References.handleOf(service)).name();
-        return scope.delivery().isAtHand(name);
+        return scope.delivery().isAtHand(nameOf(service));
     }
 
     static boolean fitsABatch(Value message) {

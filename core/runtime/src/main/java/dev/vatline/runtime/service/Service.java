@@ -23,6 +23,14 @@ public interface Service extends Remote {
         void breakOff();
     }
 
+    /**
+     * Where a call has come from.
+     *
+     * @param caller its vat or session, or zero if it has not said. See {@link dev.vatline.kernel.frame.Sender}.
+     * @param made the queue's number when the {@link Lane} was made, or zero if that was before cluster version 6
+     */
+    record Origin(String lane, long caller, boolean followsUnnamed, long made) {}
+
     Remote lane(String lane);
 
     WorkerDesk join();
@@ -38,15 +46,18 @@ public interface Service extends Remote {
     /** From a {@link Lane}, which a refusal breaks. */
     void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer);
 
-    /** The same, for a call with a deadline. From cluster version 6 on. */
+    /** The same, from cluster version 6 on. */
     void acceptUntil(
-            AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis);
+            AnyMethod source, Origin origin, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis);
+
+    /** From a {@link Lane} that has refused a call itself, since it is broken. From cluster version 6 on. */
+    void hasRefused(Origin origin);
 
     /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
     Service receipt();
 
     /** From a {@link Lane}, behind the calls that it has passed on. It names the vat that made them, or is empty. From cluster version 6 on. */
-    Promise<Void> flush(String lane, String caller);
+    Promise<Void> flush(AnyMethod source, Origin origin, String caller);
 
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);

@@ -3,6 +3,7 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
@@ -12,9 +13,6 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -51,7 +49,7 @@ final class TurnLanes {
             given = new HashMap<>();
             asked = new HashSet<>();
         }
-        LabelId label = labelOf(lane);
+        LabelId label = lane.label();
         long held = renews ? Names.NONE : delivery.labelled(label);
         boolean isHeld = held != Names.NONE && !LaneName.foundNothing(delivery.settled(held));
         Outcome.Failure broken = isHeld ? delivery.labelBreak(held) : null;
@@ -60,7 +58,8 @@ final class TurnLanes {
             return scope.broken(broken);
         }
         NameHandle reference = isHeld ? scope.handle(held) : question.get();
-        if (!isHeld) {
+        if (!isHeld || !Names.isPromise(held)) {
+            // An object may have been found by its kin.
             scope.add(new Act.Label(reference.name(), label), 0);
             asked.add(reference.name());
         }
@@ -77,13 +76,14 @@ final class TurnLanes {
                                         .equals(scope.delivery().settled(name))));
     }
 
-    /** Adds the last of a turn's sends. */
+    /** Adds the last of a turn's sends. A service's own labels are those of its receipts. */
     void flush() {
         Set<Long> called = Set.of();
         for (Act act : acts) {
             if (act instanceof Act.Send(long target, Value _, long _)
                     && !Names.isHost(target)
-                    && (asked.contains(target) || scope.delivery().isLabelled(target))) {
+                    && (asked.contains(target) || scope.delivery().isLabelled(target))
+                    && !scope.delivery().program().equals(Surroundings.SERVICE)) {
                 called = called.isEmpty() ? new LinkedHashSet<>() : called;
                 called.add(target);
             }
@@ -121,19 +121,5 @@ final class TurnLanes {
         Outcome.Failure broken = LaneName.breakShownBy(flushed.outcome(answer), flushed.settled(lane));
         boolean isNews = (broken == null) != (flushed.labelBreak(lane) == null);
         return new Turn(isNews ? List.of(new Act.NoteBreak(lane, broken)) : List.of(), Outcome.Data.NOTHING);
-    }
-
-    /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */
-    private static LabelId labelOf(LaneName lane) {
-        String text = lane.service() + "\0" + lane.lane();
-        ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * text.length());
-        chars.asCharBuffer().put(text);
-        try {
-            ByteBuffer digest =
-                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(chars.array()));
-            return new LabelId(digest.getLong(), digest.getLong());
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new IllegalStateException(impossible);
-        }
     }
 }

@@ -1,6 +1,10 @@
 package dev.vatline.values.service;
 
+import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,5 +34,19 @@ public record LaneName(String service, String lane) {
     /** Whether a request for a lane found no service, and so gave no reference that could be kept. */
     public static boolean foundNothing(@Nullable Outcome outcome) {
         return outcome instanceof Outcome.Failure failure && failure.type().equals("NoSuchVat");
+    }
+
+    /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */
+    public LabelId label() {
+        String text = service + "\0" + lane;
+        ByteBuffer chars = ByteBuffer.allocate(Character.BYTES * text.length());
+        chars.asCharBuffer().put(text);
+        try {
+            ByteBuffer digest =
+                    ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(chars.array()));
+            return new LabelId(digest.getLong(), digest.getLong());
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.platform.wire.Retiree;
+import dev.vatline.runtime.Callers;
 import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -370,9 +371,10 @@ final class Amender {
         if (callers.holders().size() > MAX_CALLERS
                 || !callers.holders().stream().allMatch(holder -> holder.matches(Grant.NAME_OR_PREFIX))) {
             throw new Objection("give up to %d holders' names, or prefixes that end in *".formatted(MAX_CALLERS));
-        } else if (draft.callers.isEmpty() || !callers.isOnlyIfNone()) {
-            draft.callers = callers.holders();
         }
+        boolean keeps = callers.isOnlyIfNone() && !draft.callers.holders().isEmpty();
+        draft.callers = new Callers(keeps ? draft.callers.holders() : callers.holders(), draft.callers.methods())
+                .withMethods(callers.methods());
     }
 
     private void retain(int days) throws Objection {

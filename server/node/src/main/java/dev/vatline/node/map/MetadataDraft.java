@@ -9,6 +9,7 @@ import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.Replaced;
+import dev.vatline.runtime.Callers;
 import dev.vatline.runtime.Grant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +33,7 @@ final class MetadataDraft {
     List<Grant> pastRights;
     final List<Quota> quotas;
     final NavigableSet<String> unclearNames;
-    List<String> callers;
+    Callers callers;
     final List<String> paused;
     int historyDays;
     final List<Heir> heirs;

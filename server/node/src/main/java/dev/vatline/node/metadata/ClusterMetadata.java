@@ -9,6 +9,7 @@ import dev.vatline.node.access.Holders;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
+import dev.vatline.runtime.Callers;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.values.directory.AuditEntry;
@@ -33,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  * @param pastRights for each holder, those of its tokens that are gone
  * @param clusterVersion see {@link ClusterVersion}
  * @param unclearNames records' components whose meaning an earlier release let a migration change. The raise to version 6 finds them.
- * @param callers the holders whose requests tell programs their caller: names, or prefixes that end in {@code *}
  * @param historyDays how long a recorded turn is kept
  * @param paused the vats that take no turn: names, or prefixes that end in {@code *}
  */
@@ -50,7 +50,7 @@ public record ClusterMetadata(
         int clusterVersion,
         List<Quota> quotas,
         List<String> unclearNames,
-        List<String> callers,
+        Callers callers,
         int historyDays,
         List<String> paused) {
     /** The number of the keepers' group. */
@@ -74,7 +74,6 @@ public record ClusterMetadata(
         pastRights = List.copyOf(pastRights);
         quotas = List.copyOf(quotas);
         unclearNames = List.copyOf(unclearNames);
-        callers = List.copyOf(callers);
         paused = List.copyOf(paused);
     }
 
@@ -100,7 +99,7 @@ public record ClusterMetadata(
                 Versions.OF_RELEASE.oldest(),
                 List.of(),
                 List.of(),
-                List.of(),
+                Callers.NONE,
                 USUAL_HISTORY_DAYS,
                 List.of());
     }
@@ -327,7 +326,10 @@ public record ClusterMetadata(
     }
 
     private boolean hasTail() {
-        return !unclearNames.isEmpty() || !callers.isEmpty() || historyDays != USUAL_HISTORY_DAYS || !paused.isEmpty();
+        return !unclearNames.isEmpty()
+                || !callers.equals(Callers.NONE)
+                || historyDays != USUAL_HISTORY_DAYS
+                || !paused.isEmpty();
     }
 
     /** The format and the cluster's version keep their places in every later format. */
@@ -342,10 +344,9 @@ public record ClusterMetadata(
         out.list(pastRights, (rights, to) -> to.bytes(rights.encode()));
         out.list(quotas, Quota::write);
         if (hasTail()) {
-            out.list(unclearNames, (name, to) -> to.text(name))
-                    .list(callers, (holder, to) -> to.text(holder))
-                    .number(historyDays)
-                    .list(paused, (vats, to) -> to.text(vats));
+            out.list(unclearNames, (name, to) -> to.text(name));
+            callers.write(out);
+            out.number(historyDays).list(paused, (vats, to) -> to.text(vats));
         }
         return out.finish();
     }
@@ -375,7 +376,7 @@ public record ClusterMetadata(
                     Math.max(clusterVersion, Versions.V5),
                     in.list(Quota::read),
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
-                    in.remaining() > 0 ? in.list(Decoder::text) : List.of(),
+                    in.remaining() > 0 ? Callers.read(in) : Callers.NONE,
                     in.remaining() > 0 ? in.count() : USUAL_HISTORY_DAYS,
                     in.remaining() > 0 ? in.list(Decoder::text) : List.of());
         });

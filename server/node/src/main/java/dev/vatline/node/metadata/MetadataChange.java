@@ -107,8 +107,8 @@ public sealed interface MetadataChange {
 
     record Revoke(String name) implements MetadataChange {}
 
-    /** Sets {@link ClusterMetadata#callers}. It needs version 6. */
-    record Callers(List<String> holders, boolean isOnlyIfNone) implements MetadataChange {}
+    /** Sets the holders of {@link ClusterMetadata#callers}, and adds to its methods. It needs version 6. */
+    record Callers(List<String> holders, boolean isOnlyIfNone, List<String> methods) implements MetadataChange {}
 
     /** Sets {@link ClusterMetadata#historyDays}. It needs version 6. */
     record Retain(int days) implements MetadataChange {}

@@ -8,11 +8,13 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
+import dev.vatline.runtime.Callers;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -45,7 +47,7 @@ public final class Self implements Topology {
     private volatile List<Denial> denials = List.of();
     private volatile LongSupplier clock = () -> 0;
     private volatile IntToLongFunction defaultQuota = _ -> Long.MAX_VALUE;
-    private volatile Runnable callersRequest = () -> {};
+    private volatile Consumer<MetadataChange> callersRequest = _ -> {};
     private volatile boolean areAllKeepersUp;
     private volatile long keepersEra;
     private volatile String configuredRegion = "";
@@ -324,13 +326,16 @@ public final class Self implements Topology {
     }
 
     @Override
-    public List<String> callers() {
+    public Callers callers() {
         return metadata().callers();
     }
 
     @Override
-    public void askForCallers() {
-        callersRequest.run();
+    public void askForCallers(Set<String> methods, boolean needsHolders) {
+        callersRequest.accept(new MetadataChange.Callers(
+                needsHolders ? Grant.ALL : List.of(),
+                true,
+                methods.stream().sorted().toList()));
     }
 
     @Override
@@ -338,7 +343,7 @@ public final class Self implements Topology {
         return TimeUnit.DAYS.toMillis(metadata().historyDays());
     }
 
-    public void setCallersRequest(Runnable request) {
+    public void setCallersRequest(Consumer<MetadataChange> request) {
         callersRequest = request;
     }
 

@@ -52,5 +52,7 @@ public enum Chore {
     /** Pauses some of the programs' vats, and resumes them after a while. */
     PAUSE,
     /** Runs {@link VersionTraffic} beside the programs. */
-    UPGRADE
+    UPGRADE,
+    /** Runs {@link LaneTraffic} beside the programs. */
+    BREAK_LANES
 }

@@ -2,7 +2,9 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.api.Caller;
 import dev.vatline.api.Event;
-import dev.vatline.simulator.random.EventTraffic.Line;
+import dev.vatline.runtime.program.Jar;
+import dev.vatline.simulator.versioned.Emitter.Line;
+import dev.vatline.simulator.versioned.EmitterJars;
 import dev.vatline.values.topic.Story;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,6 +85,7 @@ final class EventLedger {
         for (Event<Line> event : firsts.values()) {
             if (event.item().key().equals(key)) {
                 ran.addAll(event.item().isDirect() ? List.of("post") : List.of("echo", "emitLine"));
+                checkVersion(event.item(), turns);
             }
         }
         if (confirmed.stream().anyMatch(line -> line.key().equals(key))) {
@@ -106,6 +109,14 @@ final class EventLedger {
                     "is invented in the history of " + key,
                     turn);
         }
+    }
+
+    /** The turn that emitted an entry is recorded with the jar that did so. */
+    private void checkVersion(Line line, List<Story.Turn> turns) {
+        String digest = Jar.digest(EmitterJars.of(line.version()));
+        turns.stream()
+                .filter(turn -> turn.method().equals(line.isDirect() ? "post" : "emitLine"))
+                .forEach(turn -> require(turn.version().equals(digest), "has the wrong version for " + line, turn));
     }
 
     /** Comes once nothing is under way. */

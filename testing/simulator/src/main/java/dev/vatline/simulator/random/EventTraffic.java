@@ -1,12 +1,7 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.api.Blueprint;
-import dev.vatline.api.Durable;
 import dev.vatline.api.Event;
 import dev.vatline.api.Promise;
-import dev.vatline.api.Recorded;
-import dev.vatline.api.Refusal;
-import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.turn.Lag;
@@ -14,7 +9,12 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.versioned.Emitter;
+import dev.vatline.simulator.versioned.Emitter.Line;
+import dev.vatline.simulator.versioned.EmitterJars;
+import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
+import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,62 +25,18 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
-/** Keyed requests make vats emit, while those move and end, and while subscribers fail, crash, come late and go. */
+/** Keyed requests make vats emit, while those move, end and are upgraded, and while subscribers fail, crash, come late and go.
+ * In a run that raises the cluster's version, the vats are from before the raise, and all this begins as soon as their upgrade is taken.
+ */
 final class EventTraffic {
-    interface Emitter extends Remote {
-        /** Emits one entry, and has {@code next} emit another from a step. The result lists both. */
-        @Recorded
-        Promise<List<Line>> post(String key, Emitter next, boolean isUndone);
-
-        Promise<Line> echo(String key);
-    }
-
-    interface EmitterSteps {
-        Promise<Line> emitLine(String key, boolean isDirect);
-
-        Promise<List<Line>> both(Line own, Promise<Line> other);
-    }
-
-    /** An item that says where it must stand, and who must have asked for it. */
-    record Line(String vat, long number, String key, boolean isDirect) {}
-
-    static final class Account extends Durable<EmitterSteps> implements Emitter, EmitterSteps {
-        private long emitted;
-
-        @Override
-        public Promise<List<Line>> post(String key, Emitter next, boolean isUndone) {
-            Line own = emitLine(key, true).get();
-            if (isUndone) {
-                throw new Refusal("undone");
-            }
-            Promise<Line> other = next.echo(key);
-            return after(other).both(own, other);
-        }
-
-        @Override
-        public Promise<Line> echo(String key) {
-            return after(Duration.ofMillis(emitted % 3 * 20)).emitLine(key, false);
-        }
-
-        @Override
-        public Promise<Line> emitLine(String key, boolean isDirect) {
-            Line line = new Line(vatName(), ++emitted, key, isDirect);
-            emit(TOPIC, line);
-            return Promise.of(line);
-        }
-
-        @Override
-        public Promise<List<Line>> both(Line own, Promise<Line> other) {
-            return Promise.of(other.succeeded() ? List.of(own, other.get()) : List.of(own));
-        }
-    }
-
     /** A host has a timer for as long as it keeps any story. */
     static final Duration UNTIL_SWEPT = Duration.ofHours(26);
 
-    private static final String TOPIC = "lines";
+    private static final String TOPIC = Emitter.TOPIC;
+    private static final int VERSIONS = 3;
     private static final List<String> VATS = List.of("emitter-0", "emitter-1", "emitter-2");
     private static final List<String> SUBSCRIBERS = List.of("steady", "slow", "late");
     private static final int MOST_ACTS = 90;
@@ -90,21 +46,23 @@ final class EventTraffic {
     private final SplittableRandom dice;
     private final List<Integer> kernels;
     private final Client client;
-    private final List<Emitter> vats;
+    private final List<Emitter> vats = new ArrayList<>();
     private final Map<String, SimulatedClient> readers = new HashMap<>();
     private final EventLedger ledger = new EventLedger();
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
+    private final CompletableFuture<?> isReady;
+    private CompletableFuture<?> upgrade = CompletableFuture.completedFuture(null);
+    private int acts;
     private boolean isFinishing;
 
     EventTraffic(World world, Setting setting, UnaryOperator<ClientOptions> options) {
         this.world = world;
         dice = new SplittableRandom(setting.seed() * 97);
         kernels = world.kernelIds();
-        world.carryCallers();
         client = world.clientProcess("emitting", "east", options).client();
-        vats = VATS.stream()
-                .map(name -> client.await(client.create(name, Emitter.class, Blueprint.of(Account.class))))
-                .toList();
+        client.await(
+                client.frontDesk().deploy(EmitterJars.PROGRAM, EmitterJars.of(0), Intent.DEPLOY, Optional.empty()));
+        VATS.forEach(name -> vats.add(client.await(client.create(name, Emitter.class, EmitterJars.SILENT))));
         for (String subscriber : SUBSCRIBERS) {
             world.createService(
                     subscriber,
@@ -116,22 +74,60 @@ final class EventTraffic {
                     world.clientProcess(subscriber, setting.regionNames().getLast(), options));
             read(subscriber);
         }
-        for (String subscriber : List.of("steady", "slow")) {
-            world.subscribe(TOPIC, subscriber);
-            ledger.subscribed(subscriber);
+        isReady = onceRaised(() -> upgradeTo(1))
+                .thenCompose(_ -> CompletableFuture.allOf(subscribe("steady"), subscribe("slow")));
+        if (!setting.chores().contains(Chore.RAISE)) {
+            world.await(isReady);
         }
     }
 
     void start() {
-        actSoon(0);
+        unfinished.add(isReady.thenRun(this::actSoon));
+    }
+
+    private CompletableFuture<Void> subscribe(String subscriber) {
+        return onceRaised(() -> client.frontDesk().changeSubscriber(TOPIC, subscriber, true))
+                .thenRun(() -> ledger.subscribed(subscriber));
+    }
+
+    /** Repeats a request for as long as it is refused, as an operator would. */
+    private CompletableFuture<Void> onceRaised(Supplier<Promise<?>> request) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Promise<?> answer = request.get();
+        var _ = client.future(answer).whenComplete((_, error) -> {
+            if (error == null) {
+                done.complete(null);
+            } else if (answer.failure()
+                    .filter(it ->
+                            it.message().contains("version 6") || it.message().contains("repeat this"))
+                    .isPresent()) {
+                world.after(Duration.ofMillis(50), () -> {
+                    var _ = onceRaised(request).whenComplete((_, later) -> {
+                        var _ = later == null ? done.complete(null) : done.completeExceptionally(later);
+                    });
+                });
+            } else {
+                done.completeExceptionally(error);
+            }
+        });
+        return done;
+    }
+
+    private Promise<ProgramInfo> upgradeTo(int version) {
+        return client.frontDesk()
+                .deploy(EmitterJars.PROGRAM, EmitterJars.of(version), Intent.UPGRADE, Optional.empty());
     }
 
     /** Comes once the world has healed, and leaves no vat, client or entry behind. */
     void finish() {
+        world.await(isReady);
+        // The raise may have come only after the faults.
+        var _ = world.runUntil(() -> acts >= MOST_ACTS / 3, PATIENCE);
         isFinishing = true;
         if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
             throw world.failure("a request that emits has no answer");
         }
+        world.await(upgrade);
         for (String vat : VATS) {
             world.await(client.future(client.end(vat)).handle((_, _) -> vat));
         }
@@ -165,19 +161,18 @@ final class EventTraffic {
                 .toList();
     }
 
-    private void actSoon(int done) {
+    private void actSoon() {
         world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(150)), () -> {
-            if (!isFinishing && done < MOST_ACTS) {
-                act(done);
-                actSoon(done + 1);
+            if (!isFinishing && acts < MOST_ACTS) {
+                act(acts++);
+                actSoon();
             }
         });
     }
 
     private void act(int done) {
         if (done == MOST_ACTS / 3) {
-            unfinished.add(client.future(client.frontDesk().changeSubscriber(TOPIC, "late", true))
-                    .thenRun(() -> ledger.subscribed("late")));
+            unfinished.add(subscribe("late"));
         } else if (done == MOST_ACTS * 3 / 4) {
             ledger.ending(VATS.getLast());
             unfinished.add(client.future(client.end(VATS.getLast())));
@@ -185,7 +180,13 @@ final class EventTraffic {
             ledger.unsubscribed("slow");
             unfinished.add(client.future(client.frontDesk().changeSubscriber(TOPIC, "slow", false)));
         }
-        switch (dice.nextInt(12)) {
+        switch (dice.nextInt(13)) {
+            case 12 -> {
+                if (upgrade.isDone()) {
+                    upgrade = client.future(upgradeTo(dice.nextInt(1, VERSIONS + 1)));
+                    unfinished.add(upgrade);
+                }
+            }
             case 0 -> {
                 String subscriber = anyOf(SUBSCRIBERS);
                 reader(subscriber).restart();

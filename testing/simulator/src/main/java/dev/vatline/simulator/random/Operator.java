@@ -78,6 +78,7 @@ final class Operator {
     private @Nullable KeyedPosts posts;
     private @Nullable EventTraffic events;
     private @Nullable VersionTraffic versions;
+    private @Nullable LaneTraffic lanes;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -112,6 +113,7 @@ final class Operator {
         }
         traffic = has(Chore.CALL_SERVICE) ? new ServiceTraffic(world, setting, this::configure) : null;
         posts = has(Chore.POST_WITH_KEYS) ? new KeyedPosts(world, setting, this::configure) : null;
+        lanes = has(Chore.BREAK_LANES) ? new LaneTraffic(world, setting, this::configure) : null;
         events = has(Chore.EMIT) ? new EventTraffic(world, setting, this::configure) : null;
         versions = has(Chore.UPGRADE) ? new VersionTraffic(world, setting, this::configure, this::amend) : null;
         if (has(Chore.REVOKE)) {
@@ -147,6 +149,7 @@ final class Operator {
         }
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
+        Optional.ofNullable(lanes).ifPresent(LaneTraffic::start);
         Optional.ofNullable(events).ifPresent(EventTraffic::start);
         Optional.ofNullable(versions).ifPresent(VersionTraffic::start);
         if (setting.retiresKernels()) {
@@ -242,6 +245,7 @@ final class Operator {
         unfinished.forEach(world::await);
         Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
         Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
+        Optional.ofNullable(lanes).ifPresent(LaneTraffic::finish);
         Optional.ofNullable(events).ifPresent(EventTraffic::finish);
         Optional.ofNullable(versions).ifPresent(VersionTraffic::finish);
         awaitHealth();

@@ -106,6 +106,7 @@ public record Setting(
                 Chore.POST_WITH_KEYS,
                 Chore.GROW_TO_SIX,
                 Chore.EMIT,
+                Chore.BREAK_LANES,
                 Chore.WIDEN_MAP));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
@@ -239,9 +240,14 @@ public record Setting(
         return isTimed || losesCalls ? this : withChore(Chore.CALL_SERVICE).withChore(Chore.POST_WITH_KEYS);
     }
 
+    /** This run, with lanes that break beside its programs, unless their checker could not judge it. */
+    public Setting withLanes() {
+        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.BREAK_LANES);
+    }
+
     /** This run, with topics beside its programs, unless their checker could not judge it. */
     public Setting withEvents() {
-        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.EMIT);
+        return withServices().equals(this) ? this : withChore(Chore.EMIT);
     }
 
     /** This run, with a program beside its own that is upgraded in stages, unless its checker could not judge it. */

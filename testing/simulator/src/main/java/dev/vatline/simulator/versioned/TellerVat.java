@@ -6,9 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 
 final class TellerVat extends Durable<TellerSteps> implements Teller, TellerSteps {
-    /** {@link TellerJars} writes each version's number over this. */
-    static final String VERSION = "+00000000";
-
     private final List<String> marks = new ArrayList<>();
     private long visits;
 
@@ -21,7 +18,7 @@ final class TellerVat extends Durable<TellerSteps> implements Teller, TellerStep
 
     @Override
     public Promise<Visit> visit() {
-        return Promise.of(new Visit(vatName(), ++visits, Integer.parseInt(VERSION)));
+        return Promise.of(new Visit(vatName(), ++visits, Integer.parseInt(VersionedJars.VERSION)));
     }
 
     @Override

@@ -33,6 +33,7 @@ class StrayLanesTest {
     private final String name = site.nameInShard(0);
     private final List<Integer> heard = new ArrayList<>();
     private final Counter lane;
+    private final Counter second;
     private final Counter idleLane;
     private final SimulatedNetwork.Cut cut;
 
@@ -40,7 +41,8 @@ class StrayLanesTest {
         client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of("south")));
         site.move(name, 0);
         lane = client.await(client.service(name, Counter.class, "a"));
-        idleLane = client.await(client.renewService(name, Counter.class, "a"));
+        second = client.await(client.renewService(name, Counter.class, "a"));
+        idleLane = client.await(client.service(name, Counter.class, "b"));
         site.world.settle();
         site.restart(0);
         leaveItsHandlesBehind();
@@ -57,7 +59,10 @@ class StrayLanesTest {
         assertThat(client.await(idleLane.count(7))).isEqualTo(7);
         assertThat(lost).map(site::failureOf).doesNotContain("");
         assertThat(site.failureOf(lane.count(3))).isEqualTo("Stranded");
-        assertThat(heard).containsExactly(7);
+        assertThat(site.failureOf(second.count(4))).isEqualTo("Stranded");
+        assertThat(client.await(client.renewService(name, Counter.class, "a").count(8)))
+                .isEqualTo(8);
+        assertThat(heard).containsExactly(7, 8);
     }
 
     @Test

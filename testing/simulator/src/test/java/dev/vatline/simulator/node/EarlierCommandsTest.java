@@ -43,7 +43,7 @@ class EarlierCommandsTest {
                 List.of(keysIn, new MetadataChange.Revoke("ann")),
                 List.of(issue(new Grant("ann", List.of(Role.HISTORY), Grant.ALL, Grant.ALL))),
                 List.of(issue(PLAIN), new MetadataChange.Rate("ann", Optional.of(5))),
-                List.of(new MetadataChange.Callers(Grant.ALL, false)),
+                List.of(new MetadataChange.Callers(Grant.ALL, false, List.of())),
                 List.of(new MetadataChange.Retain(7)),
                 List.of(new MetadataChange.Pause("bank", true)));
     }

@@ -258,7 +258,7 @@ class CallersTest {
     @Test
     void aHolderThatIsNotListedIsRefusedAndNeverTakenForAnother() {
         Desk desk = desk("a", 1, ann);
-        amend(world, new MetadataChange.Callers(List.of("an*"), false));
+        amend(world, new MetadataChange.Callers(List.of("an*"), false, List.of()));
 
         assertThat(ann.await(desk.who())).isEqualTo(direct("ann"));
         assertThatThrownBy(() -> bob.await(bob.lookup("a", Desk.class).who()))
@@ -271,11 +271,13 @@ class CallersTest {
                 admin,
                 "plain",
                 ASKS.replace("Promise<Caller>", "Promise<String>").replace("caller()", "vatName()"));
-        assertThat(world.nodes()).allMatch(node -> node.metadata().callers().isEmpty());
+        assertThat(world.nodes())
+                .allMatch(node -> node.metadata().callers().holders().isEmpty());
 
         deploy(admin, "asks", ASKS);
 
-        assertThat(world.nodes()).allMatch(node -> node.metadata().callers().equals(Grant.ALL));
+        assertThat(world.nodes())
+                .allMatch(node -> node.metadata().callers().holders().equals(Grant.ALL));
         assertThat(admin.await(
                         admin.create("v", Who.class, Blueprint.of("app.Vat").fromProgram("asks"))
                                 .who()))
@@ -284,11 +286,12 @@ class CallersTest {
 
     @Test
     void aDeploymentKeepsAnAdministratorsList() {
-        amend(world, new MetadataChange.Callers(List.of("ann"), false));
+        amend(world, new MetadataChange.Callers(List.of("ann"), false, List.of()));
 
         deploy(admin, "asks", ASKS);
 
-        assertThat(world.nodes()).allMatch(node -> node.metadata().callers().equals(List.of("ann")));
+        assertThat(world.nodes())
+                .allMatch(node -> node.metadata().callers().holders().equals(List.of("ann")));
     }
 
     @Test
@@ -312,7 +315,8 @@ class CallersTest {
 
         assertThatThrownBy(() -> deploy(old.client("east"), "asks", ASKS))
                 .hasMessageContaining("needs cluster version 6");
-        assertThat(amend(old, new MetadataChange.Callers(Grant.ALL, false)).reason())
+        assertThat(amend(old, new MetadataChange.Callers(Grant.ALL, false, List.of()))
+                        .reason())
                 .contains("needs cluster version 6");
     }
 

@@ -29,6 +29,34 @@ class EventRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsFromTheRaiseOn() {
+        LongFunction<Verdict> raising = seed -> {
+            Setting usual = Setting.of(seed, OptionalInt.empty());
+            return RandomRun.of(
+                    usual.withServices().equals(usual)
+                            ? usual
+                            : usual.withChore(Chore.RAISE).withEvents());
+        };
+        assertThat(Tally.of(101, SEEDS, Runtime.getRuntime().availableProcessors(), raising::apply, _ -> {})
+                        .examples())
+                .isEmpty();
+    }
+
+    @Test
+    void theRunsFailIfATurnIsRecordedWithoutItsVersion() throws ReflectiveOperationException {
+        assertCaught("kernel.vat.Turns$View", "noteJar", CodeBuilder::return_, "has the wrong version");
+    }
+
+    @Test
+    void theRunsFailIfARequestThatCanLeadToAProgramThatAsksLosesItsCaller() throws ReflectiveOperationException {
+        assertCaught(
+                "runtime.host.KernelPrograms",
+                "needsCaller",
+                code -> code.iconst_0().ireturn(),
+                "a topic broke its promise");
+    }
+
+    @Test
     void theRunsFailIfAKernelDoesNotOfferWhatAVatHasBrought() throws ReflectiveOperationException {
         assertCaught("kernel.vat.Topics", "arrive", CodeBuilder::return_, "");
     }

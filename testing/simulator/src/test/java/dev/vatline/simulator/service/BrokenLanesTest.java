@@ -32,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. */
 class BrokenLanesTest {
@@ -66,6 +65,12 @@ class BrokenLanesTest {
         Promise<Void> insist(Habit habit, int number, int tries);
 
         Promise<Void> hoard(int bytes);
+
+        Promise<Void> payOn(Bank lane, int first, int count, int bytes);
+
+        Promise<Void> payOnTheKept(int number);
+
+        Promise<Void> renewAndPay(int number);
     }
 
     interface TillSteps {
@@ -142,6 +147,24 @@ class BrokenLanesTest {
         public Promise<Void> hoard(int bytes) {
             hoard = new byte[hoard.length + bytes];
             return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> payOn(Bank lane, int first, int count, int bytes) {
+            return IntStream.range(first, first + count)
+                    .mapToObj(number -> lane.pay(number, new byte[bytes]))
+                    .toList()
+                    .getLast();
+        }
+
+        @Override
+        public Promise<Void> payOnTheKept(int number) {
+            return kept.pay(number, new byte[0]);
+        }
+
+        @Override
+        public Promise<Void> renewAndPay(int number) {
+            return directory().renewService(NAME, Bank.class, "a").pay(number, new byte[0]);
         }
 
         private Bank lane() {
@@ -252,7 +275,6 @@ class BrokenLanesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The label ends when the vat's entry does", withExceptions = AssertionError.class)
     void aLaneThatAVatHoldsOnlyInAMessageToItselfStaysBroken() {
         start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
         serve();
@@ -263,6 +285,72 @@ class BrokenLanesTest {
         world.settle();
 
         assertThat(failureOf(till.pay(2, 1, 0))).isEqualTo("ServiceFull");
+    }
+
+    @Test
+    void aCutOfOneReferenceBreaksTheVatsOtherOneAlsoAfterTheFirstHasGone() {
+        startWithLowCaps();
+        client.await(till.keep());
+        world.settle();
+        Bank other = client.await(client.service(NAME, Bank.class, "a"));
+        assertThat(failureOf(till.payOn(other, 0, 20, 8 << 10))).isEqualTo("ConnectionCut");
+        world.settle();
+
+        assertThat(failureOf(till.payOnTheKept(100))).isEqualTo("ConnectionCut");
+        client.await(till.mendAndPay(101));
+        assertThat(paid).doesNotContain(100).endsWith(101);
+    }
+
+    @Test
+    void aVatThatHasRenewedALaneIsNotGivenTheBrokenOneThatItStillHolds() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        client.await(till.renewAndPay(2));
+        world.settle();
+        assertThat(failureOf(till.payOnTheKept(3))).isEqualTo("ServiceFull");
+        world.settle();
+
+        client.await(till.pay(4, 1, 0));
+        assertThat(paid).containsExactly(0, 2, 4);
+    }
+
+    @Test
+    void aRefusalBreaksTheLookupsThatCameBeforeItAndALaterOneIsARenewal() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Bank first = client.await(client.lookup(NAME, Bank.class));
+        Bank second = client.await(client.lookup(NAME, Bank.class));
+        var _ = first.pay(0, new byte[0]);
+        assertThat(failureOf(first.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(first);
+        world.settle();
+        Bank renewed = client.await(client.lookup(NAME, Bank.class));
+
+        assertThat(failureOf(second.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+        client.await(renewed.pay(3, new byte[0]));
+        assertThat(paid).containsExactly(0, 3);
+    }
+
+    @Test
+    void aRefusalOfACallOnAPromiseBreaksItsCallersOtherReferenceAndNoBystanders() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        Client other = world.client("east");
+        Bank bystander = other.lookup(NAME, Bank.class);
+        other.await(bystander.pay(0, new byte[0]));
+        Bank kept = client.await(client.lookup(NAME, Bank.class));
+        Bank promise = client.lookup(NAME, Bank.class);
+        var _ = promise.pay(1, new byte[0]);
+        assertThat(failureOf(promise.pay(2, new byte[0]))).isEqualTo("ServiceFull");
+        client.release(promise);
+        world.settle();
+
+        assertThat(failureOf(kept.pay(3, new byte[0]))).isEqualTo("ServiceFull");
+        other.await(bystander.pay(4, new byte[0]));
+        assertThat(paid).containsExactly(0, 1, 4);
     }
 
     @Test

@@ -35,6 +35,8 @@ class SeparateLaneObjectsTest {
         /** The two references lead to different kernels, so no gate sees both calls. */
         LOOKUP_AFTER_A_MOVE,
         HAND_OVER,
+        /** A vat is given the lane, calls it, lets it go, and calls the result of {@code service} without waiting. */
+        HAND_OVER_AND_ASK,
         RAISE,
         RESTART
     }
@@ -67,6 +69,10 @@ class SeparateLaneObjectsTest {
         Bank keep();
 
         Promise<Void> payOnTheKeptAndThenAfresh();
+
+        void payFirst(Bank given);
+
+        Promise<Void> paySecond();
     }
 
     interface TillSteps {
@@ -89,6 +95,16 @@ class SeparateLaneObjectsTest {
         }
 
         @Override
+        public void payFirst(Bank given) {
+            var _ = given.pay(0, this);
+        }
+
+        @Override
+        public Promise<Void> paySecond() {
+            return directory().service(NAME, Bank.class, "").pay(1, null);
+        }
+
+        @Override
         public Promise<Void> payOnBoth(Bank fresh) {
             var _ = kept.pay(0, this);
             return fresh.pay(1, null);
@@ -102,7 +118,7 @@ class SeparateLaneObjectsTest {
     private Client client;
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "HAND_OVER_AND_ASK", mode = EnumSource.Mode.EXCLUDE)
     void anOrdinaryVatRunsNoCallBeforeAnEarlierOneThatIsHeldUp(History history) {
         start(history);
         client.await(client.create(NAME, Ledger.class, Blueprint.of(Branch.class)));
@@ -125,31 +141,32 @@ class SeparateLaneObjectsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Each lookup gives an object of its own", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderAcrossOneCallersLookups() {
         assertThatALaneKeepsTheOrder(History.LOOKUP);
     }
 
     @Test
-    @ExpectedToFail(value = "Each lookup gives an object of its own", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderAcrossLookupsBeforeAndAfterAMove() {
         assertThatALaneKeepsTheOrder(History.LOOKUP_AFTER_A_MOVE);
     }
 
     @Test
-    @ExpectedToFail(value = "The other caller has an object of its own", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderOnAReferenceThatWasHandedOver() {
         assertThatALaneKeepsTheOrder(History.HAND_OVER);
     }
 
     @Test
-    @ExpectedToFail(value = "The earlier reference has no label", withExceptions = AssertionError.class)
+    void aVatThatAsksForALaneFollowsItsCallsOnOneThatItWasGiven() {
+        assertThatALaneKeepsTheOrder(History.HAND_OVER_AND_ASK);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A reference from before the raise has no kin", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderOnAReferenceFromBeforeTheRaise() {
         assertThatALaneKeepsTheOrder(History.RAISE);
     }
 
     @Test
-    @ExpectedToFail(value = "The new process asks for a new object", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderAcrossANamedClientsRestart() {
         assertThatALaneKeepsTheOrder(History.RESTART);
     }
@@ -188,6 +205,13 @@ class SeparateLaneObjectsTest {
                 yield payOnBoth(first, client.lookup(NAME, Bank.class), till);
             }
             case HAND_OVER -> payOnBoth(laneOf(client), till.keep(), till);
+            case HAND_OVER_AND_ASK -> {
+                Bank given = client.await(laneOf(client));
+                holdCallsThatCarry(till);
+                till.payFirst(given);
+                world.run(A_WHILE);
+                yield till.paySecond();
+            }
             case RAISE -> {
                 client.await(till.keep());
                 world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V6))))

@@ -428,7 +428,9 @@ class ServicesTest {
         world.createService(NAME, POLICY.withBacklogBytes(1000));
         Client process = world.client("east");
         serve(process, Promise::of);
-        Screening bystander = client.await(lane("a"));
+        Client other = world.client("east");
+        Screening bystander = other.await(other.service(NAME, Screening.class, "a"));
+        Screening second = client.await(lane("a"));
         Screening flooded = client.await(client.renewService(NAME, Screening.class, "a"));
         List<Promise<String>> results = new ArrayList<>();
         for (int number = 0; number < 200; number++) {
@@ -441,7 +443,8 @@ class ServicesTest {
         assertThat(results.subList(0, ran)).isNotEmpty().allMatch(Promise::succeeded);
         assertThat(results.subList(ran, 200)).map(this::failureOf).containsOnly("NOT_RUN ServiceFull");
         assertThat(failureOf(flooded.check("late"))).isEqualTo("NOT_RUN ServiceFull");
-        assertThat(client.await(bystander.check("b"))).isEqualTo("b");
+        assertThat(other.await(bystander.check("b"))).isEqualTo("b");
+        assertThat(failureOf(second.check("on its other reference"))).isEqualTo("NOT_RUN ServiceFull");
         assertThat(failureOf(lane("a").check("asked again"))).isEqualTo("NOT_RUN ServiceFull");
         assertThat(client.await(client.renewService(NAME, Screening.class, "a").check("c")))
                 .isEqualTo("c");

@@ -1,0 +1,62 @@
+package dev.vatline.simulator.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.oracle.Ablation;
+import java.lang.classfile.CodeBuilder;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random runs with callers that hold several references to a lane that breaks, and the proof that they notice a missing rule. */
+class LaneRunsTest {
+    private static final int SEEDS = 60;
+
+    /** Runs a seed inside a copy of the project. */
+    public static final class Symptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return run(seed).symptom();
+        }
+    }
+
+    @Test
+    void everyPromiseHolds() {
+        Tally tally = Tally.of(1, SEEDS, Runtime.getRuntime().availableProcessors(), LaneRunsTest::run, _ -> {});
+        assertThat(tally.examples()).isEmpty();
+    }
+
+    @Test
+    void theRunsFailIfAReferenceDoesNotFollowItsKin() throws ReflectiveOperationException {
+        assertCaught("kernel.order.Kin", "takeFence", CodeBuilder::return_, "overtook");
+    }
+
+    @Test
+    void theRunsFailIfEachLaneObjectHasItsOwnReceipts() throws ReflectiveOperationException {
+        assertCaught(
+                "kernel.vat.Turns$View", "labelled", code -> code.lconst_0().lreturn(), "overtook");
+    }
+
+    @Test
+    void theRunsFailIfARefusalBreaksOnlyOneReference() throws ReflectiveOperationException {
+        assertCaught("runtime.service.RefusedCallers", "add", CodeBuilder::return_, "in the place of");
+    }
+
+    @Test
+    void theRunsFailIfARefusalBreaksOtherCallersReferences() throws ReflectiveOperationException {
+        assertCaught("kernel.frame.Sender", "vat", code -> code.lconst_1().lreturn(), "a bystander's lane");
+    }
+
+    private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)
+            throws ReflectiveOperationException {
+        LongFunction<String> without = new Ablation("dev.vatline." + className, method, body).copyOf(Symptom.class);
+        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(without).anyMatch(it -> it.contains(symptom)))
+                .isTrue();
+    }
+
+    private static Verdict run(long seed) {
+        return RandomRun.of(Setting.of(seed, OptionalInt.empty()).withLanes());
+    }
+}
