@@ -37,7 +37,7 @@ class EventRunsTest {
                             ? usual
                             : usual.withChore(Chore.RAISE).withEvents());
         };
-        assertThat(Tally.of(101, SEEDS, Runtime.getRuntime().availableProcessors(), raising::apply, _ -> {})
+        assertThat(Tally.of(101, SEEDS, Runtime.getRuntime().availableProcessors(), raising, _ -> {})
                         .examples())
                 .isEmpty();
     }
