@@ -32,7 +32,7 @@ final class RoundTraffic {
 
     CompletableFuture<?> act() {
         String name = List.of("all", "some", MIGRATING).get(dice.nextInt(3));
-        return open(name).thenCompose(_ -> CompletableFuture.allOf(advance(name), advance(name)));
+        return open(name).thenCompose(_ -> advance(name).runAfterBoth(advance(name), () -> {}));
     }
 
     /** Comes once the world has healed. */
