@@ -104,3 +104,31 @@ With such waves, 90 modelled nodes made 50 versions of the map in three minutes 
 | A node's vats take 12% more time than the mean, and at least 3% of a core | Vats move to the idlest kernels over nine seconds, those over 64 MiB last. The busiest vat stays. | 15 s |
 
 A kernel that has moved is left alone for 15 s, doubling with each move up to 16 minutes.
+
+## Machines that are starved only while they work
+
+On thirty shared machines at the peak, the planner made 85 moves in three minutes, and the p99 was 28 s. The log showed four faults.
+
+1. A host takes time from a guest only while that wants it. So a starved machine that had shed its leads looked sound after 30 s, and was given another kernel. Each kernel's own rest did not help, since it was a different one each time.
+2. Evening the counts copied working leaders, and took followers from loops that were not busy.
+3. A slow node counted as so loaded that any other could take its kernel. The taker then stalled itself, and was the next to be called slow.
+4. Up to six copies began in a second.
+
+There is now one objective, which is the loops' loads. A group with work moves for the counts only from a loop above 105% of the mean to one that stays below, and a working leader is never copied for them.
+A node that was relieved for slowness gets nothing for five minutes, which doubles. A copy may make a loop over 70% busy only if its giver has half as much again. A region has one such copy under way for each ten nodes.
+
+The model has 30 nodes, each with one spread kernel at 0.15 of a core. One node in five loses 55% of its time: while it leads, or in random spells of 20 s. These are moves in the first three minutes and in twenty, as means of five seeds.
+
+| | While it leads | In spells | While it leads, and machines differ by twice |
+|---|---|---|---|
+| Before | 53, 152 | 35, 190 | 72, 189 |
+| Only the nodes' rest, of two minutes | 35, 86 | 20, 102 | 28, 81 |
+| Only the counts' rule for loads | 49, 117 | 34, 181 | 52, 146 |
+| Only leaving lately slow nodes out of the mean: dropped | 57, 140 | 33, 215 | 73, 182 |
+| Only copying a slow leader after 30 s: dropped | 56, 150 | 19, 152 | 59, 226 |
+| The rest, and no count moves a working group: dropped | 26, 64 | 19, 90 | 19, 46 |
+| **All four rules** | 13, 52 | 17, 69 | 9, 42 |
+
+The busiest loop was as busy in each. Forbidding every count's move of a working group left a doubled cluster's old nodes with too many followers, and gained 1.67 times where 1.7 is asked.
+
+The map's leader keeps the rests in memory, so a new one tries each starved machine once more. Reading stolen time from the system would not help, since an idle guest has little stolen.

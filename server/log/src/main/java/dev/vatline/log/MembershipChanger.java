@@ -23,6 +23,9 @@ final class MembershipChanger {
     /** A preferred leader must have kept up for this long, so that one that keeps failing is not chosen each time. */
     private static final int STEADY_TICKS = 20;
 
+    /** A leader that is moving waits this long for its heir to warm up. */
+    private static final int WARMING_TICKS = 100;
+
     /** A member that has been silent for this long is absent. */
     private static final int ABSENCE_TICKS = 30;
 
@@ -49,10 +52,6 @@ final class MembershipChanger {
 
     /** By now a node has forgotten the stalls that taking over caused it. */
     private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(15);
-
-    private static final Comparator<FollowerProgress> FITTEST_FIRST = Comparator.comparing(
-                    (FollowerProgress voter) -> voter.readiness().fitness())
-            .thenComparingLong(voter -> -voter.syncedIndex());
 
     private final int self;
     private final DesiredMembers desired;
@@ -109,13 +108,13 @@ final class MembershipChanger {
         probeBeforeAbsence(members);
         Optional<FollowerProgress> absentee = absentee(members);
         if (desired.isRetiring() || isDiskStalled()) {
-            handOver(possibleLeaders().min(FITTEST_FIRST));
+            handOver(possibleLeaders().min(fittestFirst()));
         } else if (members.needsAll()) {
             change(leader::separateVotes);
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
         } else if (!desired.mayServe() && possibleLeaders().anyMatch(MembershipChanger::isFit)) {
-            handOver(possibleLeaders().filter(MembershipChanger::isFit).min(FITTEST_FIRST));
+            handOver(possibleLeaders().filter(MembershipChanger::isFit).min(fittestFirst()));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
             boolean isCounting =
@@ -123,7 +122,7 @@ final class MembershipChanger {
             if (!moveMembers(members) && !isCounting) {
                 handOver(possibleLeaders()
                         .filter(voter -> isPreferred(voter) || (isKeepingUp(voter) && wouldRelieve(voter)))
-                        .min(FITTEST_FIRST));
+                        .min(fittestFirst()));
             }
         }
     }
@@ -147,21 +146,27 @@ final class MembershipChanger {
     }
 
     private boolean isPreferred(FollowerProgress voter) {
-        return (voter.member() == desired.preferredLeader() || standsInForPreferred(voter))
+        return (voter.member() == desired.preferredLeader() || isNextInLine(voter))
                 && voter.steadyTicks() >= STEADY_TICKS
                 && !voter.readiness().fitness().isUnfitBeside(fitnessApartFromTakeover())
                 && (voter.syncedIndex() >= leader.commitIndex()
                         || !isFarSlower(voter.readiness().syncMillis(), syncMillis()));
     }
 
-    /** While the preferred leader is away, a fixed group is still best led from that one's region. */
-    private boolean standsInForPreferred(FollowerProgress voter) {
-        int preferred = desired.preferredLeader();
-        return writer.log().members().isFixed()
-                && preferred != Replica.NOBODY
-                && !isSteady(preferred)
-                && desired.areApart(self, preferred)
-                && !desired.areApart(voter.member(), preferred);
+    /** Whether it comes before this replica in the succession, and all before it are away. An election may have gone to a longer log. */
+    private boolean isNextInLine(FollowerProgress voter) {
+        int rank = desired.rankOf(voter.member());
+        return rank < desired.rankOf(self)
+                && desired.succession().stream().limit(rank).noneMatch(this::isSteady);
+    }
+
+    private Comparator<FollowerProgress> fittestFirst() {
+        return Comparator.comparing(
+                        (FollowerProgress voter) -> voter.readiness().fitness())
+                .thenComparingInt(voter -> isKeepingUp(voter)
+                        ? desired.rankOf(voter.member())
+                        : desired.succession().size())
+                .thenComparingLong(voter -> -voter.syncedIndex());
     }
 
     /** Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. */
@@ -307,9 +312,9 @@ final class MembershipChanger {
         } else if (hasTooMany && isUnwanted(self)) {
             // Nobody is promoted until a replaced voter has left, so that one cannot wait for a successor that is
             // wanted.
-            handOver(possibleLeaders()
-                    .filter(voter -> !isUnwanted(voter.member()) || members.replaced() == self)
-                    .min(Comparator.comparing(voter -> isUnwanted(voter.member()))));
+            leave(
+                    possibleLeaders().filter(voter -> !isUnwanted(voter.member()) || members.replaced() == self),
+                    Comparator.comparing(voter -> isUnwanted(voter.member())));
         } else {
             return !desired.members().containsAll(members.all());
         }
@@ -327,11 +332,24 @@ final class MembershipChanger {
                 || (newcomer != self && !isSteady(newcomer) && (replaced == self || isSteady(replaced)));
         int leaver = goesBack ? newcomer : replaced;
         if (leaver == self) {
-            handOver(possibleLeaders()
-                    .min(Comparator.comparing((FollowerProgress voter) -> isUnwanted(voter.member()))
-                            .thenComparing(voter -> desired.areApart(self, voter.member()))));
+            leave(
+                    possibleLeaders(),
+                    Comparator.comparing((FollowerProgress voter) -> isUnwanted(voter.member()))
+                            .thenComparing(voter -> desired.areApart(self, voter.member())));
         } else {
             change(() -> leader.remove(leaver));
+        }
+    }
+
+    /** The lead goes straight to the first in the succession, once that is warm. Any other would only have to pass it on. */
+    private void leave(Stream<FollowerProgress> candidates, Comparator<FollowerProgress> otherwise) {
+        List<FollowerProgress> all = candidates.toList();
+        Optional<FollowerProgress> heir = all.stream()
+                .filter(voter -> desired.succession().indexOf(voter.member()) == 0 && isKeepingUp(voter))
+                .findFirst();
+        if (heir.filter(voter -> voter.readiness().fitness() == Fitness.COLD && voter.steadyTicks() < WARMING_TICKS)
+                .isEmpty()) {
+            handOver(heir.filter(MembershipChanger::isFit).or(() -> all.stream().min(otherwise)));
         }
     }
 

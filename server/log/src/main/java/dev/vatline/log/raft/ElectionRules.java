@@ -13,6 +13,9 @@ public interface ElectionRules {
     /** Whether this replica may support a candidate whose log ends here. */
     boolean mayBack(LogPosition last);
 
+    /** Of two candidates with equal logs, the one of the higher rank gives way. Nothing but time depends on their agreeing. */
+    int rankOf(int member);
+
     /** Whether a majority is enough to win a poll, or a vote. */
     boolean mayWin(boolean isPoll);
 

@@ -132,11 +132,17 @@ public final class Raft {
     private void seekLeader() {
         Poll early = earlyPoll;
         loseLeader();
-        if (early != null && wouldSupport(early.voteRequest)) {
+        if (early != null && wouldSupport(early.voteRequest) && !comesBefore(early)) {
             answerPoll(early.member, early.voteRequest);
         } else {
             poll();
         }
+    }
+
+    private boolean comesBefore(Poll poll) {
+        return rules.rankOf(self) < rules.rankOf(poll.member)
+                && !log.last().isBehind(poll.voteRequest.last())
+                && mayStand();
     }
 
     /** Says that more of the log has been synced. */
@@ -294,11 +300,12 @@ public final class Raft {
 
     /**
      * Two replicas that both won their polls would split the vote. So one that supports a poll puts off its own, and of
-     * two whose polls cross, the one with the lesser log or else the higher number. It does so once for each leader or
+     * two whose polls cross, the one with the lesser log, or else the higher rank or number. It does so once for each leader or
      * term that is lost, since the other may be unable to hear its answers.
      */
     private void yieldTo(int member, VoteRequest voteRequest) {
-        boolean isOutranked = log.last().isBehind(voteRequest.last()) || member < self;
+        int order = Integer.compare(rules.rankOf(member), rules.rankOf(self));
+        boolean isOutranked = log.last().isBehind(voteRequest.last()) || (order == 0 ? member < self : order < 0);
         if (!hasYielded && (campaign == null || (campaign.isPoll() && isOutranked))) {
             hasYielded = true;
             loseLeader();

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 public final class DesiredMembers {
     private List<Integer> members = List.of();
     private List<Integer> leaving = List.of();
+    private List<Integer> succession = List.of();
     private Set<Integer> removed = Set.of();
     private Set<Integer> present = Set.of();
     private List<String> regions = List.of();
@@ -163,6 +164,21 @@ public final class DesiredMembers {
     /** Whenever the replica leads, it hands over to this member once that has kept up for a while. */
     public void setPreferredLeader(int member) {
         preferredLeader = member;
+    }
+
+    public List<Integer> succession() {
+        return succession;
+    }
+
+    /** States who should lead, best first, if it is there and has all the log. It need not name every member. */
+    public void setSuccession(List<Integer> members) {
+        succession = List.copyOf(members);
+    }
+
+    /** A member's place in the succession. Those that it does not name share the last. */
+    public int rankOf(int member) {
+        int place = succession.indexOf(member);
+        return place < 0 ? succession.size() : place;
     }
 
     public Fitness fitness() {

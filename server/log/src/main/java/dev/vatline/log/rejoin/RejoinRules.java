@@ -38,6 +38,11 @@ public final class RejoinRules implements ElectionRules {
         return !floor.isAbove(last);
     }
 
+    @Override
+    public int rankOf(int member) {
+        return desired.rankOf(member);
+    }
+
     /** A term shows that every founder has joined, so from then on only the vote waits for them. */
     @Override
     public boolean mayWin(boolean isPoll) {

@@ -164,6 +164,11 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
+    public int rankOf(int member) {
+        return 0;
+    }
+
+    @Override
     public boolean mayWin(boolean isPoll) {
         return mayWin;
     }

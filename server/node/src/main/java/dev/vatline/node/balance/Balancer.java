@@ -32,6 +32,12 @@ public final class Balancer {
     /** Calls hardly wait in a loop that is less busy than this, so relief is not worth a copy. */
     private static final double LEAST_LOAD_FOR_A_COPY = 0.2;
 
+    /** A loop that this would make busier takes a copy only from one with {@link #HOT} times as much, or it would be the next to stall. */
+    private static final double BUSY = 0.7;
+
+    /** A copy slows both its ends and blurs their figures, so a region has only one under way for each so many nodes. */
+    private static final int NODES_PER_COPY = 10;
+
     /** With the load that it would leave on the loop that gains, and on the one that is relieved, and how far off those may be. */
     private record Option(Shift shift, double peak, double left, double doubt) {}
 
@@ -52,6 +58,8 @@ public final class Balancer {
     /** Nodes that a copy is on its way to or from. */
     private final Set<Integer> copying = new HashSet<>();
 
+    private final Map<String, Integer> copiesByRegion = new HashMap<>();
+
     private Balancer(LoadTable table, Zones zones, List<ReplicaSet> seats, boolean isCalm) {
         this.table = table;
         this.zones = zones;
@@ -68,6 +76,7 @@ public final class Balancer {
             }
             if (!seat.leaving().isEmpty()) {
                 copying.addAll(seat.replicas());
+                seat.leaving().stream().filter(table::isUsable).forEach(this::countCopy);
             } else if (!table.isResting(seat) && seat.replicas().stream().allMatch(table::isUsable)) {
                 seat.replicas()
                         .forEach(
@@ -105,6 +114,8 @@ public final class Balancer {
                 .map(shift -> weigh(shift, source))
                 .filter(option -> load - option.left >= LoadTable.LEAST_WORK)
                 .filter(option -> option.peak + LoadTable.LEAST_WORK + (isSlow ? 0 : option.doubt) <= MARGIN * load)
+                .filter(option ->
+                        !option.shift.copies() || option.peak <= Math.max(BUSY, table.busyShare(source) / HOT))
                 .min(BEST_FIRST)
                 .map(Option::shift);
     }
@@ -115,6 +126,8 @@ public final class Balancer {
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != ClusterMetadata.KEEPERS;
         boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
         boolean mayCopy = table.load(source) >= LEAST_LOAD_FOR_A_COPY
+                && copiesByRegion.getOrDefault(regionOf(from), 0) * NODES_PER_COPY
+                        < table.regionOf(from).size()
                 && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
@@ -126,7 +139,7 @@ public final class Balancer {
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
                 .filter(node -> isPressing || replicasOn.getOrDefault(node, 0) < replicasOn.getOrDefault(from, 0))
-                .filter(zones.mayTakeOver(seat, from, zones.nodes().get(from).region()))
+                .filter(zones.mayTakeOver(seat, from, regionOf(from)))
                 .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
         return Stream.concat(
                         followers,
@@ -157,7 +170,16 @@ public final class Balancer {
         shifted.add(next.kernel());
         if (shift.copies()) {
             copying.addAll(next.replicas());
+            countCopy(shift.from());
         }
         return new Decision(shift, reason);
+    }
+
+    private void countCopy(int from) {
+        copiesByRegion.merge(regionOf(from), 1, Integer::sum);
+    }
+
+    private String regionOf(int node) {
+        return zones.nodes().get(node).region();
     }
 }

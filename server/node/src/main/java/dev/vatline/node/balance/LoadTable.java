@@ -1,5 +1,6 @@
 package dev.vatline.node.balance;
 
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
@@ -9,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -31,7 +31,7 @@ public final class LoadTable {
     /** A loop is overloaded past this much of its region's mean, and {@link #LEAST_WORK} more. */
     private static final double OVERLOADED = 1.15;
 
-    /** Evening the counts may fill a loop only this far, so that it never undoes a move for load or causes one. */
+    /** Evening the counts may fill a loop only this far, so that it causes no move for load. */
     private static final double FULL = 1.05;
 
     /** One loop of one node. */
@@ -57,7 +57,7 @@ public final class LoadTable {
 
     private final Map<String, List<Integer>> usableByRegion;
     private final Measurements measurements;
-    private final Set<Integer> resting;
+    private final Rests.Resting resting;
     private final DiskRoom room;
     private final Map<Integer, Row> rows = new LinkedHashMap<>();
     private final Map<String, Double> means = new HashMap<>();
@@ -68,7 +68,7 @@ public final class LoadTable {
             Map<String, List<Integer>> usableByRegion,
             List<ReplicaSet> seats,
             Measurements measurements,
-            Set<Integer> resting) {
+            Rests.Resting resting) {
         this.usableByRegion = usableByRegion;
         this.measurements = measurements;
         this.resting = resting;
@@ -86,7 +86,7 @@ public final class LoadTable {
                                 region,
                                 price,
                                 speeds.slowness(report),
-                                speeds.hasBeenSlow(report),
+                                speeds.hasBeenSlow(report) || resting.nodes().contains(node),
                                 speeds.hasStayedSlow(report),
                                 new double[report.loops()],
                                 new double[report.loops()],
@@ -122,14 +122,21 @@ public final class LoadTable {
         return slots(node).stream().mapToDouble(this::load).max().orElseThrow();
     }
 
-    /** Whether a change that is not for load leaves the load as well spread as it need be. */
+    /**
+     * Whether a group may move to even the counts. If it has work, the move must serve the {@link Balancer}'s own end, and take it
+     * from a loop that is over full to one that does not become so. Then neither undoes the other's moves. Only that one copies a working leader.
+     */
     public boolean allows(Shift shift) {
-        Slot gainer = slot(shift.to(), shift.seat().kernel());
-        double after = loadAfter(gainer, shift);
+        int group = shift.seat().kernel();
+        Slot gainer = slot(shift.to(), group);
+        double full = FULL * mean(gainer);
         return !isResting(shift.seat())
                 && !isAvoided(shift.to())
                 && room.allows(shift)
-                && (work(shift.seat().kernel()) < LEAST_WORK || after <= FULL * mean(gainer));
+                && (work(group) < LEAST_WORK
+                        || (!(shift.copies() && shift.kind() == ListedMove.Kind.LEADER)
+                                && sureLoad(slot(shift.from(), group)) > full
+                                && loadAfter(gainer, shift) <= full));
     }
 
     /** The busiest first. */
@@ -152,8 +159,12 @@ public final class LoadTable {
 
     /** A slow node is also charged for the time that it is not there, since each call waits for that however few there are. */
     double load(Slot slot) {
-        Row row = row(slot.node);
-        return row.slowness * row.work[slot.loop] + 1 - 1 / row.slowness;
+        return busyShare(slot) + 1 - 1 / slowness(slot.node);
+    }
+
+    /** The share of its time that its work takes. Above one it falls behind. */
+    double busyShare(Slot slot) {
+        return slowness(slot.node) * row(slot.node).work[slot.loop];
     }
 
     double loadAfter(Slot slot, Shift shift) {
@@ -193,7 +204,7 @@ public final class LoadTable {
         return slot(seat.replicas().getFirst(), seat.kernel());
     }
 
-    double slowness(int node) {
+    public double slowness(int node) {
         return row(node).slowness;
     }
 
@@ -202,7 +213,7 @@ public final class LoadTable {
     }
 
     boolean isResting(ReplicaSet seat) {
-        return resting.contains(seat.kernel());
+        return resting.groups().contains(seat.kernel());
     }
 
     /** Whether a group has been measured for long enough where it is. */

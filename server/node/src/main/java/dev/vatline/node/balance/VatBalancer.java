@@ -37,7 +37,7 @@ public final class VatBalancer {
 
     /** Kernels that give or take are then left alone, by the {@link Balancer} too, until they have been measured again. */
     public List<ShedOrder> decide(LoadTable table, List<ReplicaSet> kernels, long nowMillis) {
-        Set<Integer> resting = rests.resting(nowMillis);
+        Set<Integer> resting = rests.resting(nowMillis).groups();
         Map<String, List<ReplicaSet>> byRegion = new TreeMap<>();
         kernels.stream()
                 .filter(seat -> !resting.contains(seat.kernel()) && table.isSettled(seat))

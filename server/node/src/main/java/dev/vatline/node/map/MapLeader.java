@@ -559,7 +559,7 @@ public final class MapLeader {
             }
         }
         settled.clear();
-        for (ShedOrder order : Planner.shed(draft, roll, measurements, vats)) {
+        for (ShedOrder order : Planner.shed(draft, roll, measurements, rests, vats)) {
             outlet.order(latest.map().kernel(order.kernel()).replicas().getFirst(), order);
         }
         if (widensMap) {

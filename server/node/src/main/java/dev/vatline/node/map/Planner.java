@@ -93,6 +93,9 @@ final class Planner {
                 planner.enter(decision);
             }
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
+            if (planner.loads.slowness(decision.shift().from()) > 1) {
+                rests.relieved(decision.shift().from(), roll.nowMillis());
+            }
         }
         planner.swapLeaders();
         draft.layout = draft.layout.raisedTo(roll.leastRoom(draft.nodes));
@@ -106,12 +109,11 @@ final class Planner {
     }
 
     /** Says which kernels should give vats away. It comes before a {@link #step}, since vats are cheaper to move than kernels. */
-    static List<ShedOrder> shed(MetadataDraft draft, CheckIns roll, Measurements measurements, VatBalancer vats) {
+    static List<ShedOrder> shed(
+            MetadataDraft draft, CheckIns roll, Measurements measurements, Rests rests, VatBalancer vats) {
         return roll.isCalm()
                 ? vats.decide(
-                        new Planner(draft, roll, measurements, new Rests()).loads,
-                        draft.liveKernels(),
-                        roll.nowMillis())
+                        new Planner(draft, roll, measurements, rests).loads, draft.liveKernels(), roll.nowMillis())
                 : List.of();
     }
 

@@ -5,6 +5,7 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.Self;
+import dev.vatline.node.metadata.Succession;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
@@ -121,12 +122,19 @@ public final class Replicas {
                 .collect(Collectors.toUnmodifiableSet());
         List<String> regions =
                 metadata.map().nodes().stream().map(ClusterMap.Member::region).toList();
+        Succession succession = new Succession(metadata);
         for (ReplicaSet seat : metadata.seats()) {
             if (isOurs(seat)
                     && !closing.contains(seat.kernel())
                     && (hosts.containsKey(seat.kernel()) || mayOpen.test(seat))) {
                 hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))
-                        .follow(metadata.version(), seat, regions, removed, mayFound.test(metadata, seat.kernel()));
+                        .follow(
+                                metadata.version(),
+                                seat,
+                                succession,
+                                regions,
+                                removed,
+                                mayFound.test(metadata, seat.kernel()));
             }
         }
     }

@@ -118,7 +118,7 @@ final class ModelCluster {
                     draft.put(new ReplicaSet(seat.kernel(), seat.region(), seat.replicas(), List.of()));
                 }
             }
-            Planner.shed(draft, roll, measurements, vatBalancer).forEach(this::shed);
+            Planner.shed(draft, roll, measurements, rests, vatBalancer).forEach(this::shed);
             decisions.addAll(Planner.step(draft, roll, measurements, rests));
             metadata = draft.finish();
         }

@@ -159,6 +159,48 @@ class PlacementByLoadTest {
         assertThat(moves).isBetween(1, 10);
     }
 
+    /** As a host takes time from a guest only while that wants it. Each kernel used to be tried there in turn. */
+    @Test
+    void aNodeThatIsSlowOnlyWhileItLeadsIsGivenALeadLessAndLessOften() {
+        ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 2), 6, 1);
+        cluster.work = _ -> 0.2;
+        int returns = 0;
+        for (int second = 0; second < 1200; second++) {
+            boolean leads =
+                    cluster.kernels().stream().anyMatch(seat -> seat.replicas().getFirst() == 2);
+            cluster.stalledPercent.put(2, leads ? 60 : 0);
+            cluster.run(1);
+            returns += !leads
+                            && cluster.kernels().stream()
+                                    .anyMatch(seat -> seat.replicas().getFirst() == 2)
+                    ? 1
+                    : 0;
+        }
+
+        assertThat(returns).isBetween(1, 3);
+    }
+
+    @Test
+    void aSomewhatSlowNodeKeepsItsKernelIfACopyWouldFillAnotherLoop() {
+        ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 1), 10, 1);
+        cluster.work = _ -> 0.33;
+        cluster.run(60);
+        cluster.stalledPercent.put(2, 45);
+
+        assertThat(cluster.run(300)).noneMatch(decision -> decision.shift().kind() == ListedMove.Kind.LEADER);
+    }
+
+    @Test
+    void aSmallRegionMakesOneCopyAtATime() {
+        ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 2), 10, 1);
+        cluster.work = _ -> 0.1;
+        cluster.run(60);
+        cluster.settles = false;
+        List.of(2, 5).forEach(node -> cluster.stalledPercent.put(node, 75));
+
+        assertThat(cluster.run(60)).hasSize(1);
+    }
+
     @Test
     void onSixHundredNodesTheHottestKernelsAndTheMapShareNoNode() {
         ModelCluster cluster = new ModelCluster(USUAL, 200, 1);

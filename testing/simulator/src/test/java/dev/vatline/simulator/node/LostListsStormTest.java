@@ -25,6 +25,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -97,8 +98,9 @@ class LostListsStormTest {
                                         .filter(host -> !host.region().equals("west"))
                                         .toList()));
             }
-            // A second run of the turn visits the other station.
-            Promise<Integer> answer = sender.visitEither(world.now().toEpochMilli() + 500, target, other);
+            // A second run of the turn visits the other station, which answers 1 where the neighbour answers 2.
+            CompletableFuture<Integer> answer =
+                    caller.future(sender.visitEither(world.now().toEpochMilli() + 500, target, other));
             world.run(Duration.ofMillis(dice.nextInt(50, 110)));
             world.network().partition(hostsOf(senders), hostsOf(ofRank(2)));
             if (dice.nextInt(4) > 0) {
@@ -109,7 +111,6 @@ class LostListsStormTest {
             losses.forEach(Cut::mend);
             first.restart();
             world.run(Duration.ofMillis(dice.nextInt(8000)));
-            boolean hasRunAgain = answer.succeeded();
 
             boolean losesMap = dice.nextInt(4) > 0;
             boolean diesFirst = dice.nextBoolean();
@@ -122,7 +123,7 @@ class LostListsStormTest {
                 survivor.restart();
             }
             world.run(Duration.ofSeconds(15));
-            hasRunAgain |= answer.succeeded();
+            boolean hasRunAgain = answer.getNow(0) == 1;
             senders.forEach(SimulatedNode::destroy);
             world.run(Duration.ofSeconds(12));
             abandon(List.of(1, 4, 7));
