@@ -23,4 +23,4 @@ This was an independent reading, by a model.
 |---|---|
 | The certainty of a 429 with a key | `UNKNOWN` is right. The port refuses before it looks the key up, so it cannot tell a first attempt from a retry whose answer was lost. Looking it up would cost the call that the rate is there to save. A batch counts as keyed. |
 | A worker whose holder has a rate | At 1 or 2 calls a second its heartbeats alone were over the rate, and an attempt of 8 s ended with "its worker's silence". Exchanges and flushes are no longer counted. |
-| The same, with other calls waiting in its session | The heartbeats wait behind those. That is a known issue. A second connection for the worker would end it. |
+| The same, with other calls waiting in its session | The heartbeats waited behind those. A worker already had a second session, for uploads. It now also uses that when its last exchange is still unsaved at the next beat. Joining a service is not counted, or that session would wait too. |

@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A session that tells a service that a worker is alive, while an upload fills the worker's own connection. The loop owns it. */
+/** A session that tells a service that a worker is alive, while the worker's own is held up. The loop owns it. */
 final class SecondLine {
     private static final long IDLE_NANOS = 10_000_000_000L;
 

@@ -123,6 +123,7 @@ public final class Worker {
     private long answers;
     private boolean isExchanging;
     private int unansweredBeats;
+    private long lastSentMark;
     private long downloadProgress;
     private boolean hasReservedBatch;
     private boolean awaitsWork;
@@ -278,6 +279,7 @@ public final class Worker {
             return Objects.requireNonNull(desk).exchange(reports, room, role.posts);
         } finally {
             caller.isHeartbeat = false;
+            lastSentMark = session.scope.intake.mark();
         }
     }
 
@@ -353,11 +355,7 @@ public final class Worker {
     private void beat() {
         // A service that is out of reach must not keep the room of others.
         reserveBatch(false);
-        if (secondLine != null
-                && isExchanging
-                && !isIdle()
-                && !ended.isDone()
-                && session.scope.intake.unsavedBytes() > UPLOAD_BYTES) {
+        if (secondLine != null && isExchanging && !isIdle() && !ended.isDone() && isHeldUp()) {
             secondLine.vouchFor(Stream.concat(taken.keySet().stream(), awaitedOverruns.stream())
                     .limit(MOST_VOUCHED_FOR)
                     .toList());
@@ -378,6 +376,12 @@ public final class Worker {
             });
         }
         beatLater();
+    }
+
+    /** Whether its heartbeats wait in its own session: behind an upload, or behind calls that wait for their holder's rate. */
+    private boolean isHeldUp() {
+        WorkQueue intake = session.scope.intake;
+        return intake.unsavedBytes() > UPLOAD_BYTES || (session.line.isOpen() && !intake.isSaved(lastSentMark));
     }
 
     /** An earlier promise of work is the same, or is about to settle. */

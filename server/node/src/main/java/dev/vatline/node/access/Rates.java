@@ -30,8 +30,8 @@ public final class Rates {
     /** For each call a second. */
     private static final long WINDOW_BYTES = 1 << 10;
 
-    /** What a web port asks of a host on its own account. */
-    private static final Set<String> UNCOUNTED = Set.of("newTickets", "useTickets");
+    /** What a web port asks of a host on its own account, and a worker's second session. */
+    private static final Set<String> UNCOUNTED = Set.of("newTickets", "useTickets", "joinService");
 
     /** What a client sends to a service on its own account. A worker whose exchanges waited would be taken for dead. */
     private static final Set<String> UPKEEP = Set.of(WorkerDesk.EXCHANGE, LaneName.FLUSH);

@@ -30,7 +30,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A holder's rate delays its sessions, and nothing else. A tally refuses a call that is repeated or out of order. */
 class RatesTest {
@@ -116,9 +115,6 @@ class RatesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a worker's heartbeats wait behind its session's calls",
-            withExceptions = AssertionError.class)
     void aWorkerKeepsALongAttemptWhileItsOwnSessionIsOverItsRate() {
         assertThatALongAttemptIsAnsweredBeside(20);
     }
