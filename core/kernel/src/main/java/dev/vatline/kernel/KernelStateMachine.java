@@ -1,6 +1,5 @@
 package dev.vatline.kernel;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
@@ -8,6 +7,7 @@ import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.host.Hosting;
+import dev.vatline.kernel.host.Ringing;
 import dev.vatline.kernel.host.Shortlist;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
@@ -38,14 +38,6 @@ final class KernelStateMachine implements Kernel {
     /** One call of {@link #work} starts no further task once it has fetched this many rows. */
     private static final int WORK_FETCHES = 1_000;
 
-    private static final int STEP_ALARMS = 64;
-
-    /** Alarms that are this late are a backlog, as after an outage. */
-    private static final long OVERDUE_MILLIS = 250;
-
-    /** A backlog of alarms keeps about this many vats waiting for their turns. */
-    private static final int OVERDUE_TASKS = 256;
-
     private static final int EXAMINED_CONNECTIONS = 10_000;
 
     private final Settings settings;
@@ -54,6 +46,7 @@ final class KernelStateMachine implements Kernel {
     private final Alarms alarms;
     private final Hosting hosting;
     private final Protocol protocol;
+    private final Ringing ringing;
 
     private Pressure pressure = Pressure.NONE;
 
@@ -62,15 +55,6 @@ final class KernelStateMachine implements Kernel {
 
     private long workSinceNanos;
 
-    private boolean areAlarmsBehind;
-
-    /** How many alarms may ring beyond those of a step, since as many have been set while others were overdue. */
-    private long owedAlarms;
-
-    /** How many tasks the last call of {@link #work} ran. */
-    private int lastTasks;
-
-    private boolean hasCrowdTask;
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -86,6 +70,7 @@ final class KernelStateMachine implements Kernel {
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
         protocol = hosting.protocol;
+        ringing = new Ringing(store, agenda, alarms, hosting.scheduler);
     }
 
     @Override
@@ -140,7 +125,7 @@ final class KernelStateMachine implements Kernel {
     private void take(int peer, byte[] packet, boolean isFinal) {
         long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
-        agenda.workFor(flowOf(peer));
+        agenda.workFor(RunQueue.flowOf(peer));
         protocol.router.receive(peer, packet, isFinal);
         workNanos += pressure.nanos() - startNanos;
     }
@@ -193,8 +178,7 @@ final class KernelStateMachine implements Kernel {
         long startNanos = pressure.nanos();
         hosting.timeWaits.wakeAnswered();
         hosting.diskWaits.wakeFetched();
-        ringAlarms();
-        lastTasks = 0;
+        ringing.startStep(pressure);
         long lastFetch = store.fetches() + WORK_FETCHES;
         for (int steps = 0; steps < budget && !store.isBatchFull() && store.fetches() < lastFetch; ) {
             int taken = writeHeldPart() + runTask(budget - steps);
@@ -205,10 +189,7 @@ final class KernelStateMachine implements Kernel {
         }
         workNanos += pressure.nanos() - startNanos;
         boolean admitsHeavyWork = pressure.admitsHeavyWork();
-        return agenda.hasTask(admitsHeavyWork)
-                || (admitsHeavyWork && hosting.heldTurns.isWriting())
-                || isAlarmDue()
-                || (!hasCrowdTask && alarms.isCrowdDue());
+        return agenda.hasTask(admitsHeavyWork) || (admitsHeavyWork && hosting.heldTurns.isWriting()) || ringing.isDue();
     }
 
     @Override
@@ -488,58 +469,6 @@ final class KernelStateMachine implements Kernel {
         store.rewrite(key);
     }
 
-    /**
-     * All vats' alarms are in one queue. So while that is behind, they ring at least as fast as they are set, or one vat's would keep the others' waiting
-     * without end. The turns that set more wait meanwhile, since they too stop at a full batch. Beyond that, a backlog wakes vats no faster than they run.
-     */
-    private void ringAlarms() {
-        owedAlarms = areAlarmsBehind ? owedAlarms + alarms.takeSetCount() : 0;
-        boolean isBacklog = agenda.size() >= OVERDUE_TASKS && alarms.dueMillis() <= store.timeMillis() - OVERDUE_MILLIS;
-        int most = isBacklog ? Math.clamp(lastTasks / 2, 1, STEP_ALARMS) : STEP_ALARMS;
-        for (int rung = 0; rung < most && isAlarmDue(); rung++) {
-            ring(alarms.takeFirst());
-        }
-        for (; owedAlarms > 0 && !store.isBatchFull() && isAlarmDue(); owedAlarms--) {
-            ring(alarms.takeFirst());
-        }
-        areAlarmsBehind = isAlarmDue();
-        // Those that other alarms have set carry on work that is meant to go in small steps.
-        var _ = alarms.takeSetCount();
-        scheduleCrowd();
-    }
-
-    /** The crowd rings as one flow. The vats that it has woken go before its next slice, so few of them wait at once. */
-    private void scheduleCrowd() {
-        if (!hasCrowdTask && alarms.isCrowdDue()) {
-            hasCrowdTask = true;
-            agenda.workFor(flowOf(store.kernel()));
-            agenda.add(RunQueue.Kind.CROWD, Names.NONE);
-        }
-    }
-
-    private void ringCrowd(Slice slice) {
-        for (int rung = 0; !slice.isOver(rung) && alarms.isCrowdDue(); rung++) {
-            ring(alarms.takeFromCrowd());
-        }
-        hasCrowdTask = false;
-        scheduleCrowd();
-    }
-
-    /** The flow of what a kernel causes, and no vat. No vat has serial number zero. */
-    private static long flowOf(int kernel) {
-        return Names.of(Math.floorMod(kernel, Names.MAX_KERNELS), 0, Names.Kind.RECORD);
-    }
-
-    private void ring(Alarms.Alarm alarm) {
-        agenda.workFor(alarm.vat());
-        hosting.scheduler.ring(alarm, new Slice(store, pressure));
-        protocol.router.endStep();
-    }
-
-    private boolean isAlarmDue() {
-        return alarms.dueMillis() <= store.timeMillis();
-    }
-
     /** Held turns fill memory, so they go ahead of all other heavy work. Returns how many steps that counts as. */
     private int writeHeldPart() {
         if (!hosting.heldTurns.isWriting() || !pressure.admitsHeavyWork()) {
@@ -556,13 +485,13 @@ final class KernelStateMachine implements Kernel {
         if (task == null) {
             return 0;
         }
-        lastTasks++;
         Slice slice = new Slice(store, pressure);
         int steps = run(task, budget, slice);
         long elapsedNanos = slice.elapsedNanos();
         hosting.meters.charge(steps, elapsedNanos);
         long costNanos = agenda.finish(slice, elapsedNanos);
         pressure.didHeavyWork(costNanos, Math.min(costNanos, slice.bulkNanos(elapsedNanos)));
+        ringing.noteTask();
         return steps;
     }
 
@@ -585,7 +514,7 @@ final class KernelStateMachine implements Kernel {
                 // A page is a whole step's work.
                 steps = budget;
             }
-            case CROWD -> ringCrowd(slice);
+            case CROWD -> ringing.ringCrowd(slice, pressure);
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();

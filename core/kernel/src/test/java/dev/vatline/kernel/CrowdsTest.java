@@ -35,6 +35,16 @@ class CrowdsTest {
     }
 
     @Test
+    void aCrowdWakesItsVatsNoFasterThanTheyRun() {
+        armCrowd(6000, 0);
+        script.rig.machines.get(1).crawl();
+
+        script.rig.clock.runUntil("many had fired", () -> done > 2000);
+
+        assertThat(script.kernel(1).census().heldFrames()).as("unread mail").isLessThan(400);
+    }
+
+    @Test
     void aCrowdThatIsSpreadOverManyInstantsDoesNotAllWakeAtOnce() {
         armCrowd(12_000, 100);
         script.rig.machines.get(1).crawl();

@@ -11,8 +11,10 @@ import org.junit.jupiter.api.Test;
 
 class FairQueueTest {
     private static final long QUANTUM = 1_000;
+    private static final long QUANTUM_BYTES = Costs.QUANTUM_NANOS / Costs.NANOS_PER_BYTE;
 
     private final FairQueue<FairQueue.Flow> queue = new FairQueue<>(QUANTUM, FairQueue.Flow::new);
+    private final FairQueue<FairQueue.Flow> processor = new FairQueue<>(Costs.QUANTUM_NANOS, FairQueue.Flow::new);
 
     @Test
     void backloggedFlowsGetEqualSharesWhateverTheSizeOfTheirPieces() {
@@ -112,46 +114,51 @@ class FairQueueTest {
 
     @Test
     void aFlowOfFrequentSmallPiecesNeverWaitsForACrowdThatLeavesItLessThanItNeeds() {
-        long quantum = Costs.QUANTUM_NANOS;
-        var processor = new FairQueue<>(quantum, FairQueue.Flow::new);
-        processor.wake(0);
-        processor.take(true);
-        processor.served(quantum / 16, false);
+        workAlone(0);
         LongStream.rangeClosed(1, 500).forEach(processor::wake);
 
-        for (int millis = 1_000; millis < 3_000; millis++) {
-            processor.setTime(millis);
-            processor.wake(0);
-            assertThat(processor.take(true)).as("at %d ms", millis).isZero();
-            // Now and then several calls come together.
-            processor.served(millis % 100 == 50 ? quantum / 3 : quantum / 16, false);
+        for (int call = 0; call < 2_000; call++) {
             for (int piece = 0; piece < 9; piece++) {
-                long flow = processor.take(true);
-                processor.served(quantum / 5, false);
-                processor.wake(flow);
+                processor.wake(work(QUANTUM_BYTES / 5, false));
             }
+            processor.wake(0);
+            // Now and then several calls come together.
+            assertThat(work(call % 100 == 50 ? QUANTUM_BYTES / 3 : QUANTUM_BYTES / 16, false))
+                    .as("call %d", call)
+                    .isZero();
         }
     }
 
     @Test
-    void aFlowThatKeepsWakingIsLetOffOnlyALittleAsTimePasses() {
-        queue.wake(1);
-        int backlogTurns = 0;
+    void aLightFlowWithAFewPiecesToDoFinishesThemAheadOfThousandsThatHaveWokenAtOnce() {
+        workAlone(0);
+        LongStream.rangeClosed(1, 10_000).forEach(processor::wake);
+        LongStream.range(0, 100).forEach(_ -> work(QUANTUM_BYTES / 5, false));
+
+        processor.wake(0);
+
+        for (int left = 5; left >= 0; left--) {
+            assertThat(work(QUANTUM_BYTES / 3, left > 0)).isZero();
+        }
+    }
+
+    @Test
+    void aLightFlowThatNeverRestsLeavesAHeavyOneNearlyHalfOfTheProcessor() {
+        LongStream.of(0, 1).forEach(processor::wake);
+        long[] pieces = {QUANTUM_BYTES / 10, 2 * QUANTUM_BYTES};
+        double[] got = new double[2];
 
         for (int piece = 0; piece < 10_000; piece++) {
-            queue.setTime(piece / 20);
-            queue.wake(0);
-            boolean isBacklog = queue.take(true) == 1;
-            queue.served(QUANTUM / 10, isBacklog);
-            backlogTurns += isBacklog ? 1 : 0;
+            int flow = (int) processor.take(true);
+            processor.worked(0, pieces[flow], true);
+            got[flow] += (double) pieces[flow];
         }
 
-        assertThat(backlogTurns).isBetween(4_000, 7_500);
+        assertThat(got[1] / (got[0] + got[1])).isBetween(0.42, 0.5);
     }
 
     @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
-        var processor = new FairQueue<>(Costs.QUANTUM_NANOS, FairQueue.Flow::new);
         for (boolean isSecond : new boolean[] {false, true}) {
             processor.wake(0);
             assertThat(processor.take(false)).isZero();
@@ -160,6 +167,18 @@ class FairQueueTest {
 
         processor.wake(0);
         assertThat(processor.hasFlow(false)).isFalse();
+    }
+
+    private void workAlone(long flow) {
+        processor.wake(flow);
+        work(QUANTUM_BYTES / 16, false);
+    }
+
+    /** Has the processor's next flow handle so many bytes, and returns it. */
+    private long work(long bytes, boolean hasMore) {
+        long flow = processor.take(true);
+        processor.worked(0, bytes, hasMore);
+        return flow;
     }
 
     /** Wakes a flow, which must be the next, for one piece of work. */

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A piece's cost is known only afterwards. A flow is <em>heavy</em> if a recent one cost a quantum or more, and is expected to do
  * that again. The caller can have heavy flows wait while the others go on. A light flow is expected to cost its average.
  *
- * <p>Among hundreds of flows, an equal share is less than a few small calls need. So a flow that runs out of work is also let off
- * some of its charges as time passes. See journal/light-among-many.md.
+ * <p>Among hundreds of flows, an equal share of the processor is less than a few small calls need. So a flow that wakes, or whose pieces
+ * are light, is let off a little of its charges. See journal/light-among-many.md.
  */
 public final class FairQueue<F extends FairQueue.Flow> {
     public static final long NONE = -1;
@@ -35,8 +35,8 @@ public final class FairQueue<F extends FairQueue.Flow> {
     /** The level rises by at least this fraction of each flow's share, so that a stream of new flows starves no other. */
     private static final int SLOWEST_RISE = 4;
 
-    /** A flow that wakes is let off one quantum for this much time: a sixteenth of a processor. */
-    private static final long FREE_QUANTUM_MILLIS = 8;
+    /** A flow is let off one part in this many of what all flows use of the processor. */
+    private static final int FREE_PARTS = 8;
 
     /** It can save that up, to pay for a slice that a pause of the process has made long. */
     private static final int MOST_FREE_QUANTA = 2;
@@ -50,7 +50,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
         private long charged;
         private long expected;
         private long expectedMillis;
-        private long wokenMillis;
+        private long letOffAt;
         private long free;
         private long lastNanos;
         private long arrival;
@@ -87,6 +87,9 @@ public final class FairQueue<F extends FairQueue.Flow> {
 
     /** A flow that wakes is charged at least this, so it cannot save up while idle. It still goes ahead of the flows that wait. */
     private long level;
+
+    /** The cost of all work on the processor. */
+    private long worked;
 
     private long arrivals;
     private long nowMillis;
@@ -163,17 +166,18 @@ public final class FairQueue<F extends FairQueue.Flow> {
         long nanos = Math.max(sureNanos, Math.clamp(elapsedNanos, Costs.LEAST_SLICE_NANOS, quantum));
         long cost = Costs.nanos(nanos, handledBytes);
         long weight = Costs.weight(sureNanos, handledBytes);
+        worked += cost;
         charge(cost, weight, hasMore);
         return weight >= quantum ? cost : 0;
     }
 
     private void letOff(Flow flow) {
-        long earned = Math.max(0, nowMillis - flow.wokenMillis) * quantum / FREE_QUANTUM_MILLIS;
+        long earned = (worked - flow.letOffAt) / FREE_PARTS;
         long free = Math.min(flow.free + earned, MOST_FREE_QUANTA * quantum);
         long used = Math.clamp(flow.charged - level, 0, free);
         flow.charged -= used;
         flow.free = free - used;
-        flow.wokenMillis = nowMillis;
+        flow.letOffAt = worked;
     }
 
     private void charge(long cost, long weight, boolean hasMore) {
@@ -188,6 +192,9 @@ public final class FairQueue<F extends FairQueue.Flow> {
         expect(flow, Math.min(weight, MOST_QUANTA * quantum));
         flow.isActive = hasMore;
         if (hasMore) {
+            if (flow.expected < quantum) {
+                letOff(flow);
+            }
             enqueue(served);
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.FairQueue;
@@ -98,6 +99,11 @@ public final class RunQueue {
                 (task, out) -> out.choice(task.kind).name(task.subject),
                 in -> new Task(in.choice(Kind.values()), in.name()));
         findStored();
+    }
+
+    /** The flow of what a kernel causes, and no vat. No vat has serial number zero. */
+    public static long flowOf(int kernel) {
+        return Names.of(Math.floorMod(kernel, Names.MAX_KERNELS), 0, Names.Kind.RECORD);
     }
 
     /** Whose work is being done. */
