@@ -177,6 +177,9 @@ public final class Table<V> {
             slot = cache.add(major, minor);
         } else if (slot.value != null) {
             throw new IllegalStateException(space + " already has " + new Key(major, minor));
+        } else {
+            // Whether a removed row has kept its slot depends on scans, and so on the cache. The effort must not.
+            store.noteChange();
         }
         slot.value = value;
         slot.usualForm = UNUSUAL;

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A link with no room, on which each frame is a bundle of its own. */
 class SendQueueTest {
@@ -94,6 +95,27 @@ class SendQueueTest {
                 .count();
 
         assertThat(merged).isBetween(800L, 1_200L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a merged flow stays so while it has a frame there", withExceptions = AssertionError.class)
+    void aSteadyFlowLeavesTheMergedQueueOnceItsLinkMovesAgain() {
+        seal(LongStream.range(0, 5_000).mapToObj(frame -> frame % HEAVY_FLOWS).toList());
+        LongStream.range(0, 1_000).forEach(_ -> seal(List.of(LIGHT_FLOW, 0L)));
+        long longestWait = 0;
+
+        for (int round = 0; round < 1_000; round++) {
+            seal(LongStream.range(0, 101)
+                    .mapToObj(frame -> frame == 0 ? LIGHT_FLOW : frame % HEAVY_FLOWS)
+                    .toList());
+            for (int frame = 0; frame < 101; frame++) {
+                long sequence = take(queue.next(), true);
+                boolean counts = round > 500 && flows.get((int) sequence - 1) == LIGHT_FLOW;
+                longestWait = Math.max(longestWait, counts ? flows.size() - sequence : 0);
+            }
+        }
+
+        assertThat(longestWait).isLessThan(2_000);
     }
 
     private void seal(List<Long> batch) {
