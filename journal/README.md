@@ -26,6 +26,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [A busy vat and its neighbours](busy-neighbours.md) | Why a slow vat's backlog waits in its inbox, and how vats take turns on links, in timers and at the directory |
 | [Crowds of light vats](crowds.md) | Why a million timers ring as one flow, a hot object has a queue of its own, and answers need no grant |
 | [Drips of grants](drips-of-grants.md) | Why a kernel that was behind sent a packet for each few bytes of window |
+| [One light flow among very many](light-among-many.md) | Why a steady neighbour was trapped with the heavy flows, and what a backlog costs the main job |
 | [A holder's rate](rates.md) | Why a rate is counted at each node, and delays a session but refuses a POST |
 | [Sharing a service](shared-services.md) | How a service knows its callers, and why a deadline wraps its call |
 | [Working off a backlog](working-off-a-backlog.md) | Seven causes of a collapse under load, and the time that arithmetic allows |

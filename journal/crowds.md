@@ -66,7 +66,7 @@ The aims for the neighbour are 250 ms, 250 ms and 100 ms, and no run above met t
 | Seen | Cause | Untried |
 |---|---|---|
 | In 5 of 55 samples some answers used a grant, and the window fell from 1 MiB to as little as 294 KiB. | At most about 11,000 answers are free, and more calls than that were under way. | A higher bound. It would also let more into a starved kernel after a cut. |
-| With 58,000 frames unacknowledged, the neighbour's p99 was 2 s. | Probably the called kernel was the limit, so the backlog was calls. A flow that adds 16 KiB while its link stands still counts as heavy, and past 512 runs it joins the heavy flows' one queue. `SendQueueTest` shows that rule. | Demand 64 KiB of a flow before it joins that queue, or give the lightest heavy flows their own. |
+| With 58,000 frames unacknowledged, the neighbour's p99 was 2 s. | Probably the called kernel was the limit, so the backlog was calls. A flow that adds 16 KiB while its link stands still counts as heavy, and past 512 runs it joins the heavy flows' one queue. `SendQueueTest` shows that rule. | None: it was so, and [is mended](light-among-many.md). |
 
 ## Tests
 
@@ -89,4 +89,4 @@ This was an independent reading, by a model.
 | [Old skips](skipping-lost-numbers.md) | Nothing found, by reading. `Leftovers` now allows any number of them, which the design needs, and `SkipsTest` counts them exactly. |
 | `LeakAndLoopTest.case20*`, which cuts the power after each turn | Its rows grew from 268 to 588. All 320 were old skips: 40 cuts, four links, two ends. That is the design's cost, so the test now allows eight such rows for each cut, and still no other row. This change has had no second reader. |
 | The other changed tests | They are as strict. |
-| An own queue for a flow that has added under 64 KiB, in place of the merged one | Not built. Each such frame splits the merged queue's run, so thousands of modest payers could use up the 16,384 stored runs, after which all flows share. It needs a measurement first. |
+| An own queue for a flow that has added under 64 KiB, in place of the merged one | Not built. Each such frame splits the merged queue's run, so thousands of modest payers could use up the 16,384 stored runs, after which all flows share. It was [built later](light-among-many.md#on-a-link), with a bound on that. |

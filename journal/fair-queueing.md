@@ -22,6 +22,8 @@ bystander. Only the size of their pieces differs. The same guess says which flow
 A link's queues take turns by the same rule. Whether a flow gets a queue there still depends on its being 16 KiB ahead of an equal share, since a queue for every flow
 would mean a bundle for every frame. FQ-CoDel's test, a backlog of its own, was not tried.
 
+Light flows have [since](light-among-many.md) been given an average in place of the largest slice, and a little for free.
+
 **What it cannot do.** Vats that have always been light and then burst together are a surprise once, and a bystander may wait behind all of them.
 
 ## Measured

@@ -33,8 +33,20 @@ One run changed its rules every 1.5 s, and counted all kernels' steps in the las
 Only the removal of portions may gain, by the same eighth as [before](packed-pages.md#one-saturated-kernel), and small calls would lose their protection. So nothing was changed.
 I had expected the rests and the windows to explain the idle time, and they do not.
 
+## A later look
+
+On shared cores, each kernel printed its time once a second. At 73,000 calls a second a source spent 507 ms on tasks, 176 on seals and 24 on packets, and its log and sockets take about 120 more.
+So all waiting together is under a fifth, and no change to flow control can close a gap of four fifths. Its profile is flat:
+
+| Share of a source's loop | % |
+|---|---|
+| The step that checks an answer | 27 |
+| Of that, reading and writing its object | 13 |
+| The turn that sends, and taking answers | 23 |
+| Seals, of which writing rows is two thirds | 24 |
+| Sockets and packets | 8 |
+
 ## Steps left
 
 - Keep an object decoded between the turns of one slice, for up to a sixth of the sources' time.
-- Find what the loops wait for, with a profile of wall time on a quiet machine.
-- Leave answers undecoded until the kernel can run them, so that they never become rows.
+- Leave answers undecoded until the kernel can run them, so that they never become rows. Under `crowd overload` those rows double a source's seals, from 2.5 to 4.9 µs a call.
