@@ -22,7 +22,7 @@ final class FollowerFinality {
     FollowerFinality(Fates fates, BiConsumer<Integer, byte[]> outlet) {
         this.fates = fates;
         this.outlet = outlet;
-        notices = new Notices(fates);
+        notices = new Notices(fates, true);
     }
 
     /** A new leader sends again what the last one left here. */

@@ -86,7 +86,7 @@ final class Notary {
     }
 
     private void tell(int node, PeerMessage message) {
-        post.send(node, Lane.LINKS, message, false);
+        post.send(node, Lane.LINKS, message, false, 0);
     }
 
     private static AbortedBatches saved(Leadership leadership, int kernel) {

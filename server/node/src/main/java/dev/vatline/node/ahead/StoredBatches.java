@@ -1,5 +1,7 @@
 package dev.vatline.node.ahead;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -19,10 +21,11 @@ final class StoredBatches {
         long toldAt;
     }
 
-    /** By id. A notice can name every kernel of a region, so these are not hashed. */
+    /** By id. A notice can name every kernel of a region, so none of them is hashed or made an object. */
     private final List<Kernel> kernels = new ArrayList<>();
 
     private final IntSupplier kernelsInMap;
+    private final Encoder out = new Encoder();
     private long learned;
 
     StoredBatches(IntSupplier kernelsInMap) {
@@ -39,31 +42,50 @@ final class StoredBatches {
 
     /** The earlier batches of its term are stored too. */
     void add(BatchId batch) {
-        if (!makeRoomFor(batch.kernel())) {
-            return;
-        }
-        Kernel known = kernels.get(batch.kernel());
-        if (batch.term() > known.term || (batch.term() == known.term && batch.number() > known.number)) {
-            known.term = batch.term();
-            known.number = batch.number();
-            known.learnedAt = ++learned;
-        }
+        add(batch.kernel(), batch.term(), batch.number());
+    }
+
+    /** Takes what {@link #newsFor} gave, which is a list of {@link BatchId}s. */
+    void addAll(byte[] news) {
+        Decoder.whole(news, in -> {
+            for (int left = in.count(); left > 0; left--) {
+                add(in.count(), in.amount(), in.amount());
+            }
+            return this;
+        });
     }
 
     /** What has been learned since the last call for this kernel. */
-    List<BatchId> newsFor(int receiver) {
-        List<BatchId> news = new ArrayList<>();
+    byte[] newsFor(int receiver) {
+        long toldAt = learned;
         if (makeRoomFor(receiver)) {
-            long toldAt = kernels.get(receiver).toldAt;
+            toldAt = kernels.get(receiver).toldAt;
             kernels.get(receiver).toldAt = learned;
-            for (int id = 0; id < kernels.size(); id++) {
-                Kernel known = kernels.get(id);
-                if (known.learnedAt > toldAt) {
-                    news.add(new BatchId(id, known.term, known.number));
-                }
+        }
+        int count = 0;
+        for (Kernel known : kernels) {
+            count += known.learnedAt > toldAt ? 1 : 0;
+        }
+        out.clear().number(count);
+        for (int id = 0; id < kernels.size(); id++) {
+            Kernel known = kernels.get(id);
+            if (known.learnedAt > toldAt) {
+                out.number(id).number(known.term).number(known.number);
             }
         }
-        return news;
+        return out.finish();
+    }
+
+    private void add(int kernel, long term, long number) {
+        if (!makeRoomFor(kernel)) {
+            return;
+        }
+        Kernel known = kernels.get(kernel);
+        if (term > known.term || (term == known.term && number > known.number)) {
+            known.term = term;
+            known.number = number;
+            known.learnedAt = ++learned;
+        }
     }
 
     /** Returns false for a kernel that this node's map does not have yet. */

@@ -32,7 +32,7 @@ class FollowerFinalityTest {
                     .toList());
     private final Self self = new Self("b", metadata);
     private final List<byte[]> released = new ArrayList<>();
-    private final Fates fates = new Fates(0, self, (_, _, _, _) -> {});
+    private final Fates fates = new Fates(0, self, (_, _, _, _, _) -> {});
     private final FollowerFinality follower = new FollowerFinality(fates, (_, packet) -> released.add(packet));
 
     /** The batch may have been undone by a later leader, which had nothing to tell this follower. */

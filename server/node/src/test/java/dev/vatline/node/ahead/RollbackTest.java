@@ -32,7 +32,7 @@ class RollbackTest {
             Stream.of("a", "b", "c")
                     .map(name -> new Founding.Founder(name, "east", new Address(name, 1)))
                     .toList());
-    private final Fates fates = new Fates(0, new Self("a", metadata), (_, _, _, _) -> {});
+    private final Fates fates = new Fates(0, new Self("a", metadata), (_, _, _, _, _) -> {});
     private final Rows rows = new OfflineRows(null);
     private final List<byte[]> notes = new ArrayList<>();
     private final Leadership log = (Leadership) Proxy.newProxyInstance(
