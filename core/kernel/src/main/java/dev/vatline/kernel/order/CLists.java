@@ -74,6 +74,12 @@ public final class CLists {
         return entries.peek(holder, name);
     }
 
+    /** Reads an entry if it is in memory, to have it in the processor's cache. */
+    public long touch(long holder, long name) {
+        Entry entry = entries.cached(holder, name);
+        return entry == null ? 0 : entry.mentions + entry.note + entry.handle.weight;
+    }
+
     /** A promise's outcome, if the holder has it and has been told. */
     public @Nullable Outcome outcome(long holder, long promise) {
         Entry entry = entries.peek(holder, promise);

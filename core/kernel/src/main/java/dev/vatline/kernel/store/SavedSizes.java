@@ -25,7 +25,7 @@ public final class SavedSizes {
     public static final List<Space> SPACES =
             List.of(Space.ENTRIES, Space.STATES, Space.OBJECT_ROWS, Space.CONTINUATIONS);
 
-    private static final int SAMPLE = 16;
+    static final int SAMPLE = 16;
 
     /** A vat with fewer rows than this has each one read, because its sample would say too little. */
     private static final int ALWAYS_EXACT_ROWS = 64;
@@ -64,10 +64,10 @@ public final class SavedSizes {
     private static Totals totals(Counts counts) {
         return new Totals(
                 counts.objects,
-                counts.isEstimate ? SAMPLE * counts.sampledRows : counts.rows,
+                counts.tableRows(),
                 counts.references,
                 counts.continuations,
-                counts.bytes + (counts.isEstimate ? SAMPLE * counts.sampledBytes : counts.rowBytes),
+                counts.allBytes(),
                 counts.isEstimate);
     }
 
@@ -77,10 +77,15 @@ public final class SavedSizes {
         if (counts == null) {
             return 0;
         }
-        Totals saved = totals(counts);
-        return saved.bytes
+        return counts.allBytes()
                 + counts.keyBytes
-                + itemBytes * (saved.objects + saved.tableRows + saved.references + saved.continuations);
+                + itemBytes * (counts.objects + counts.tableRows() + counts.references + counts.continuations);
+    }
+
+    /** Reads a vat's counters if they are in memory, to have them in the processor's cache. */
+    public long touch(long vat) {
+        Counts counts = counters.cached(vat);
+        return counts == null ? 0 : counts.objects + counts.keyBytes + counts.steps.length;
     }
 
     /** The part of {@link #weight} that is in no table. Failed calls that are kept are in it, as steps. */

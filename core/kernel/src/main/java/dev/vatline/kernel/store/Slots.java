@@ -79,6 +79,11 @@ final class Slots<V> {
         return slot;
     }
 
+    /** Reads a slot's bucket, to have that in the processor's cache. */
+    int touch(Slot<V> slot) {
+        return buckets[bucket(slot.major, slot.minor)] == null ? 0 : 1;
+    }
+
     /** Adds a slot for a key that has none. */
     Slot<V> add(long major, long minor) {
         return add(new Slot<>(major, minor));

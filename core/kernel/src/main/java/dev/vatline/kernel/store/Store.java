@@ -44,6 +44,9 @@ public final class Store {
 
     long fetches;
 
+    /** Keeps the compiler from dropping the reads that only prefetch. */
+    public long touched;
+
     private final int kernel;
     private final Rows rows;
     private final int cachedRows;

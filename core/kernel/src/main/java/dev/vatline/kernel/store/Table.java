@@ -297,14 +297,23 @@ public final class Table<V> {
         dirty.clear();
         addedOrRemoved = null;
         isListed = false;
-        for (Slot<V> unused : newcomers.takeUnused(store.timeMillis())) {
-            if (!isNeeded(unused)) {
-                cache.remove(unused);
-                noteEvicted(unused, cachedRows);
-            }
-        }
+        evictUnused(newcomers.takeUnused(store.timeMillis()), cachedRows);
         evictDownTo(cachedRows);
         cache.trim();
+    }
+
+    private void evictUnused(List<Slot<V>> unused, int cachedRows) {
+        long sum = 0;
+        for (Slot<V> slot : unused) {
+            sum += cache.touch(slot) + (evictedKeys != null && evictedKeys.mayContain(slot.major, slot.minor) ? 1 : 0);
+        }
+        store.touched = sum;
+        for (Slot<V> slot : unused) {
+            if (!isNeeded(slot)) {
+                cache.remove(slot);
+                noteEvicted(slot, cachedRows);
+            }
+        }
     }
 
     /** Needed rows come on top. */

@@ -31,6 +31,7 @@ public final class ObjectStore {
     private static final int PREFIX_BYTES = 1 + Long.BYTES;
     private static final byte[] NO_KEY = {};
     private static final int STEP_ROWS = 128;
+    private static final int MOST_PREFETCHED_BYTES = 256;
 
     private final Store store;
     private final CLists clists;
@@ -58,6 +59,25 @@ public final class ObjectStore {
     @Nullable
     public Value state(long vat, long object) {
         return states.peek(vat, object);
+    }
+
+    /** Starts to fetch from memory what an object's turn will read. Side by side, those waits overlap. */
+    void prefetch(long vat, long object) {
+        Value state = states.cached(vat, object);
+        long sum = store.savedSizes.touch(vat);
+        if (state != null && state.isInMemory() && state.contentBytes() > 0) {
+            byte[] bytes = state.bytes();
+            int last = Math.min(bytes.length - 1, MOST_PREFETCHED_BYTES);
+            sum += bytes[last / 4] + bytes[last / 2] + bytes[last / 4 * 3] + bytes[last];
+        }
+        store.touched = sum;
+    }
+
+    /** The same for the entry of the first name in a row, which a turn that reads the row usually goes on to use. */
+    void prefetchEntry(long vat, @Nullable Value row) {
+        if (row != null && row.references().length > 0) {
+            store.touched = clists.touch(vat, row.references()[0]);
+        }
     }
 
     public void save(long vat, long object, Value state) {

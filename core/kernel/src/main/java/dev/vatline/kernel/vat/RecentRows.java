@@ -30,6 +30,10 @@ final class RecentRows {
 
     private int droppedBytes;
 
+    /** Keeps the compiler from dropping the reads that only prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private int touched;
+
     RecentRows(int capacity) {
         mostBytes = Integer.highestOneBit(capacity) * USUAL_ROW_BYTES;
         sets = new byte[Math.clamp(mostBytes, SET_BYTES, FIRST_BYTES)];
@@ -117,6 +121,8 @@ final class RecentRows {
     }
 
     private int find(int set, byte[] key) {
+        // Each row says where the next is, so the search alone would wait for the set's cache lines one at a time.
+        touched = sets[set + SET_BYTES / 4] + sets[set + SET_BYTES / 2] + sets[set + SET_BYTES / 4 * 3];
         for (int row = set; sets[row] != 0; row = after(row)) {
             int keyEnd = row + HEADER_BYTES + (sets[row] & 0xFF);
             if (sets[keyEnd - 1] == key[key.length - 1]
