@@ -14,7 +14,7 @@ import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a c-list: what one holder knows of one object, resolver or promise. */
-public final class Entry {
+public final class Entry extends Noted {
     /**
      * A continuation that waits for the promise.
      *
@@ -110,15 +110,6 @@ public final class Entry {
 
     /** For an object with a kin, if the holder keeps an order. */
     Kin.@Nullable Member member;
-
-    /** These four are for {@link FenceNotes}, and are not stored. The number of the last note that has its fence. */
-    long note;
-
-    /** What its row holds, if that is small and has no fence. */
-    byte @Nullable [] storedRow;
-
-    boolean isFenceApart;
-    boolean isFenceOverdue;
 
     /** Most entries are of objects, and never need one. */
     private @Nullable Roster<Waiter> waiters;

@@ -13,7 +13,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +31,7 @@ final class FenceNotes implements Table.Sidecar<Entry> {
     private static final long MOST_MILLIS = 2_000;
 
     private static final int MOST_MARKS = 8192;
-    private static final int MOST_ROW_BYTES = 128;
+    private static final byte[] PADDING = new byte[Noted.ROW_BYTES];
 
     /** An entry's own last frames, by their sequence numbers on the link to its home. With neither, it cancels the earlier marks. */
     private record Mark(long note, long holder, long name, int home, long latest, long aside) {
@@ -145,7 +144,9 @@ final class FenceNotes implements Table.Sidecar<Entry> {
     @Override
     public void loaded(long holder, long name, Entry entry) {
         entry.isFenceApart = !entry.handle.hasPositions() && encodesApart(entry);
-        entry.storedRow = entry.isFenceApart ? scratch.finish() : null;
+        if (entry.isFenceApart) {
+            entry.rememberRow(scratch.buffer());
+        }
         Mark mark = inherited.isEmpty() ? null : inherited.remove(new Key(holder, name));
         if (mark != null) {
             mark.giveTo(entry.handle, self);
@@ -155,8 +156,13 @@ final class FenceNotes implements Table.Sidecar<Entry> {
 
     @Override
     public void writeRow(Entry entry, Encoder out) {
-        entry.storedRow = entry.isFenceApart && encodesApart(entry) ? scratch.finish() : null;
-        entry.write(out, entry.storedRow == null);
+        boolean isApart = entry.isFenceApart && encodesApart(entry);
+        if (isApart) {
+            entry.rememberRow(scratch.buffer());
+        } else {
+            entry.forgetRow();
+        }
+        entry.write(out, !isApart);
     }
 
     @Override
@@ -185,10 +191,7 @@ final class FenceNotes implements Table.Sidecar<Entry> {
         } else {
             forget(holder, entry);
         }
-        byte[] stored = entry.storedRow;
-        return entry.isFenceApart
-                && stored != null
-                && Arrays.equals(stored, 0, stored.length, scratch.buffer(), 0, scratch.size());
+        return entry.isFenceApart && entry.hasRow(scratch.buffer());
     }
 
     /** Whether an entry is a lasting one whose fence a mark can hold. If so, {@link #scratch} has the rest of it. */
@@ -199,7 +202,9 @@ final class FenceNotes implements Table.Sidecar<Entry> {
             return false;
         }
         entry.write(scratch.clear(), false);
-        return scratch.size() <= MOST_ROW_BYTES;
+        boolean fits = scratch.size() <= Noted.ROW_BYTES;
+        scratch.raw(PADDING, 0, PADDING.length);
+        return fits;
     }
 
     private boolean hasPassed(Note note) {
