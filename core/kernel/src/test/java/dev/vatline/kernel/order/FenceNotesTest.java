@@ -1,9 +1,11 @@
-package dev.vatline.kernel;
+package dev.vatline.kernel.order;
 
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.store.Key;
@@ -44,6 +46,20 @@ class FenceNotesTest {
         script.rig.clock.runFor(FROZEN_MILLIS);
         script.settle();
         assertThat(notes()).isEmpty();
+    }
+
+    @Test
+    void aSurveyReadsTheFenceFromItsNote() {
+        start(1000, Versions.V6);
+        openUnheard();
+
+        List<Integer> senders = new ArrayList<>();
+        FenceNotes.forEachEntry(annsMachine().rows, (key, entry) -> {
+            if (key.minor() == carol) {
+                LongStream.of(entry.handle.followed()).forEach(position -> senders.add(Position.sender(position)));
+            }
+        });
+        assertThat(senders).containsExactly(1);
     }
 
     @Test
