@@ -18,11 +18,13 @@ import dev.vatline.log.store.CutMark;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.FinalBatches;
 import dev.vatline.log.store.InheritedBatches;
+import dev.vatline.log.store.ReplacedRows;
 import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.View;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
@@ -57,6 +59,10 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable Waiter membersWaiter;
+
+    /** Kept from the first tentative batch on, since other leaders seldom have to go on at once after they stop. */
+    private @Nullable ReplacedRows replaced;
+
     private byte @Nullable [] cutMark;
     private long waitingBytes;
     private long commits;
@@ -182,6 +188,11 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         }
         waiters.add(new Waiter(lastIndex(), bytes, then));
         waitingBytes += bytes;
+        if (replaced != null) {
+            replaced.seal(lastIndex(), decidedIndex());
+        } else if (note != null) {
+            replaced = batch.noteReplacedAfter(lastIndex());
+        }
         if (!parts.isEmpty()) {
             commits++;
             freezeIfDue();
@@ -408,7 +419,12 @@ final class Leading implements Leadership, TentativeBatches, Rows {
                 && lastIndex() > store.checkpointIndex()) {
             store.freeze(
                     new LogPosition(lastIndex(), leader.term()), writer.log().members());
+            replacedRows().ifPresent(rows -> rows.beginAt(lastIndex()));
         }
+    }
+
+    Optional<ReplacedRows> replacedRows() {
+        return Optional.ofNullable(replaced);
     }
 
     void end() {

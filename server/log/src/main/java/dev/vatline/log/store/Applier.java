@@ -5,6 +5,8 @@ import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.LogEntry;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /** Applies committed batches to the store of a replica that does not lead, as far as they are decided, a slice at a time. */
@@ -35,7 +37,7 @@ public final class Applier {
         this.log = log;
         this.store = store;
         this.batches = new PendingBatches(scope, store, tuning);
-        rollBack();
+        rollBack(Optional.empty());
     }
 
     public long seenIndex() {
@@ -51,10 +53,11 @@ public final class Applier {
         batches.finish();
     }
 
-    /** Starts again from the checkpoint. */
-    public void rollBack() {
+    /** Goes back to before a leader's undecided batches, or else to the checkpoint. */
+    public void rollBack(Optional<ReplacedRows> replaced) {
         finish();
-        appliedIndex = store.rollBack();
+        appliedIndex =
+                replaced.map(ReplacedRows::putBack).orElse(OptionalLong.empty()).orElseGet(store::rollBack);
         seenIndex = appliedIndex;
         reader = new FinalBatches();
     }

@@ -293,9 +293,13 @@ public final class ReplicaRows implements RowFetcher {
     @Nullable
     Cell find(Cell probe) {
         Cell cell = findRecent(probe);
-        if (cell == null && frozen != null) {
-            cell = frozen.layer.find(probe);
-        }
+        return cell != null ? cell : findBeneath(probe);
+    }
+
+    /** As {@link #find}, without the layer being written. */
+    @Nullable
+    Cell findBeneath(Cell probe) {
+        Cell cell = frozen == null ? null : frozen.layer.find(probe);
         return cell != null ? cell : saved.find(probe);
     }
 

@@ -78,6 +78,11 @@ class TakeBackRunTest {
                 code -> code.iconst_1().ireturn());
     }
 
+    @Test
+    void aLeaderThatStartsOverWithoutPuttingRowsBackIsCaught() throws ReflectiveOperationException {
+        assertCaught("dev.vatline.log.store.ReplacedRows", "note", CodeBuilder::return_);
+    }
+
     private static void assertCaught(String type, String rule, Consumer<CodeBuilder> body)
             throws ReflectiveOperationException {
         LongFunction<String> symptom = new Ablation(type, rule, body).copyOf(Symptom.class);
