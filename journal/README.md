@@ -90,6 +90,9 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Running ahead under load](running-ahead-under-load.md) | Two limits that met, and a busy loop that passed for a slow disk |
 | [Running ahead at scale](running-ahead-at-scale.md) | What 200 kernels in a region wait for, and what grew with the square |
 | [Final marks](final-marks.md) | Taking a stored batch back with no undo rows |
+| [Stored causes](stored-causes.md) | Why word of finality fell behind without bound, and the rule that needs no chain of notices |
+| [Head starts](head-starts.md) | Keeping one slow machine from delaying every hop out of its region, and what still stands in the way |
+| [Starting over](starting-over.md) | Taking back undecided batches without applying the log again |
 | [Previewing references](previewing-references.md) | Showing a reference before its commit, and why a keyed result must wait |
 
 ## Nodes and the network

@@ -19,7 +19,7 @@ The time is from an early packet's sending until another region knows that its b
 
 **Each batch does wait for the slowest.** A kernel takes 290 early packets a second, so what depends on a batch grows e-fold every 3.4 ms, and is a region of 200 after 18 ms. A delay of under 10 ms ends before it has reached 20 kernels. A longer one holds up every hop into that region.
 
-- **A slow disk** stopped its kernels from running ahead only at a lag of 30 ms, which was [tuned with five kernels](running-ahead-that-pays.md). Stopping costs only those kernels' hops, whatever the region's size. So the lag that is allowed now falls from 30 ms at 10 kernels to 10 ms at 30.
+- **A slow disk** stopped its kernels from running ahead only at a lag of 30 ms, which was [tuned with five kernels](running-ahead-that-pays.md). Stopping costs only those kernels' hops, whatever the region's size. So the lag that is allowed now falls from 30 ms at 10 kernels to 10 ms at 30. [Head starts](head-starts.md) later replaced that rule.
 - **A pause** is over before anyone could react, and is not solved. With three replicas the paused node has the only copy in its region, and the next word on its batches comes from their leader, 80 ms later. So a large region's tail is that of its nodes' longest pauses, and collectors with short pauses matter more than in a small one.
   Needs for each turn, and not each batch, would shrink what depends on a batch, at the cost that [was rejected before](running-ahead-that-pays.md#its-cost).
 

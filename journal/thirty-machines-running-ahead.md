@@ -54,4 +54,6 @@ Both runs are of 22cb606f, with the balancer on, 40 s of warm-up and 1,200 chain
 The likely cause is the one that [the simulator showed](running-ahead-at-scale.md). With 20 kernels in a region, every batch soon depends on every kernel, and so every hop waits for the region's slowest machine. Without running ahead, a chain waits only for the machines on its path.
 The rules that stop a kernel from running ahead look at its disk and its backlog, and evidently miss a machine that is short of processor time. That was not traced. `run_ahead_packets_total` would show it.
 
-So running ahead cannot become the default yet. These were not run: `near`, six replicas, the balancer off, and 69739fe7 or the relay on this cluster.
+That guess was only a small part of it: [word of finality fell behind without bound](stored-causes.md).
+
+So running ahead could not become the default then. These were not run: `near`, six replicas, the balancer off, and 69739fe7 or the relay on this cluster.
