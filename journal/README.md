@@ -34,6 +34,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |
 | [Large values](large-values.md) | Writing them in parts before any row mentions them, and holding the turn that makes one |
 | [Moving many vats](moving-many-vats.md) | Thousands of moves that share commits, with no new frame |
+| [Searching many vats](searching-many-vats.md) | Tools, and the search for cycles, that do not read every vat |
 | [Moving vats](moving-vats.md) | One rule that keeps order across a move, and what a large one costs |
 | [Closing kernels](closing-kernels.md) | Why a retired kernel is emptied and kept, and what is left of merges |
 | [Merging kernels](retiring-kernels.md) | How the third release retired a kernel, with its sessions and promises, while no sender waited |

@@ -52,6 +52,32 @@ class AblationTest {
                 "ORDER");
     }
 
+    /** The same, while vats wait for their rows. */
+    public static final class SymptomOnASlowDisk implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(Plan.of(seed).withSlowDisk()).symptom();
+        }
+    }
+
+    /** The same, while vats move together. */
+    public static final class SymptomInHerds implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return RandomRun.of(Plan.of(seed).withHerds()).symptom();
+        }
+    }
+
+    @Test
+    void ifNothingRanATurnAgainAfterItsWaitForTheDiskItsCallWouldBeLost() throws Exception {
+        assertCaught(SymptomOnASlowDisk.class, "vat.DiskWaits", "postpone", CodeBuilder::return_, "EXACTLY_ONCE");
+    }
+
+    @Test
+    void ifChangesWereNotSortedByVatMovedVatsCallsWouldOvertake() throws Exception {
+        assertCaught(SymptomInHerds.class, "move.ChangedRows", "sort", CodeBuilder::return_, "ORDER");
+    }
+
     @Test
     void withoutFencesCallsOvertake() throws Exception {
         assertCaught(

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Position;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,6 +19,25 @@ public final class GraphRows {
         }
         return List.of(
                 export.count < 0 ? new GraphFact.Alive(name) : new GraphFact.Counted(name, export.vat, export.count));
+    }
+
+    /** Whether an entry is for an object, and follows no frame. Its weight is then in that object's count, wherever that is. */
+    public static boolean isCounted(Decoder in) {
+        Entry entry = Entry.read(in);
+        Handle handle = entry.handle;
+        return Names.kind(handle.name) == Names.Kind.OBJECT
+                && entry.outcome == null
+                && handle.weight > 0
+                && handle.refill == Position.NONE
+                && !handle.hasPositions();
+    }
+
+    /** An object's vat, and whether its tables may mention anything. */
+    public record Owner(long vat, boolean hasMentioningRows) {}
+
+    public static Owner ownerOf(Decoder in) {
+        Export export = Export.read(in);
+        return new Owner(export.vat, export.rows.mayMention());
     }
 
     /** A resolver, a host and a promise that has no references in it lead to no object. */

@@ -29,6 +29,10 @@ public enum RowHistory {
         return change.compareTo(this) > 0 ? change : this;
     }
 
+    boolean mayMention() {
+        return this == MENTIONING_OWNER || this == MENTIONING_OTHERS;
+    }
+
     boolean mayMentionOwner() {
         return this == MENTIONING_OWNER;
     }

@@ -23,6 +23,9 @@ public interface Checkpoint extends AutoCloseable {
         @Nullable
         Row next();
 
+        /** In an ascending scan, may pass over the rows before a key that is higher than the last row's. */
+        default void skipTo(byte[] key) {}
+
         @Override
         void close();
     }

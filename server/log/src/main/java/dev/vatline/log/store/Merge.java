@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One scan over layers and the checkpoint beneath them, where the topmost that mentions a key decides it. */
 final class Merge {
+    /** Reading this many takes about as long as a seek. */
+    private static final int ROWS_FOR_A_SEEK = 4;
+
     private static final class Source {
         final Supplier<@Nullable Cell> cells;
 
@@ -22,7 +25,11 @@ final class Merge {
         /** Whether the head's key has been decided. A source is not read further until it must be. */
         boolean isUsed = true;
 
-        Source(Supplier<@Nullable Cell> cells) {
+        /** Null unless it can pass over rows without reading them. */
+        final Checkpoint.@Nullable Cursor cursor;
+
+        Source(Checkpoint.@Nullable Cursor cursor, Supplier<@Nullable Cell> cells) {
+            this.cursor = cursor;
             this.cells = cells;
         }
     }
@@ -60,12 +67,12 @@ final class Merge {
 
     /** Adds a layer beneath those already added. */
     void add(Iterator<Cell> cells) {
-        sources.add(new Source(() -> cells.hasNext() ? cells.next() : null));
+        sources.add(new Source(null, () -> cells.hasNext() ? cells.next() : null));
     }
 
     /** Adds a checkpoint's rows, without those of the log's own space. */
     void add(Checkpoint.Cursor cursor) {
-        sources.add(new Source(() -> {
+        sources.add(new Source(cursor, () -> {
             Row row = cursor.next();
             return row == null || (row.key()[0] & 0xFF) == ReplicaRows.OWN_SPACE
                     ? null
@@ -90,6 +97,19 @@ final class Merge {
             cell = next();
         }
         return cell;
+    }
+
+    /** Passes over the rows before a key, in an ascending scan. */
+    void skipTo(Cell key) {
+        for (Source source : sources) {
+            for (int passed = 0; source.isUsed || (source.head != null && source.head.compareTo(key) < 0); passed++) {
+                if (passed == ROWS_FOR_A_SEEK && source.cursor != null) {
+                    source.cursor.skipTo(key.key());
+                }
+                source.head = source.cells.get();
+                source.isUsed = false;
+            }
+        }
     }
 
     private @Nullable Cell next() {

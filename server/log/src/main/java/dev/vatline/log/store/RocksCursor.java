@@ -22,6 +22,7 @@ final class RocksCursor implements Checkpoint.Cursor {
     private final RocksIterator iterator;
     private final boolean descending;
     private final ReadTimes times;
+    private byte @Nullable [] nextKey;
     private boolean started;
     private boolean ended;
 
@@ -64,8 +65,17 @@ final class RocksCursor implements Checkpoint.Cursor {
         }
     }
 
+    @Override
+    public void skipTo(byte[] key) {
+        nextKey = key;
+    }
+
     private void advance() {
-        if (started && descending) {
+        if (nextKey != null) {
+            iterator.seek(nextKey);
+            nextKey = null;
+            started = true;
+        } else if (started && descending) {
             iterator.prev();
         } else if (started) {
             iterator.next();

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.RowSieve;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.DiskScope;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class View {
     /** What a row costs the heap besides its bytes. */
     private static final int ROW_BYTES = 64;
+
+    /** A part ends after this many rows that were not needed, so that its reader need not wait long. */
+    private static final int MOST_SKIPS = 20_000;
 
     private final DiskScope scope;
     private final List<Layer> layers;
@@ -38,11 +42,16 @@ public final class View {
 
     /** Gives {@code then} the next rows in order, or none at the end. It is never run if the replica stops first. */
     public void read(int aboutBytes, Consumer<List<Row>> then) {
+        read(aboutBytes, RowSieve.ALL, then);
+    }
+
+    /** The same for the rows that a sieve needs. Every replica makes the same parts of them. */
+    public void read(int aboutBytes, RowSieve sieve, Consumer<List<Row>> then) {
         if (isReading || isClosed) {
             throw new IllegalStateException("a view is read one part at a time, and only while it is open");
         }
         isReading = true;
-        scope.compute(() -> take(aboutBytes), rows -> {
+        scope.compute(() -> take(aboutBytes, sieve), rows -> {
             isReading = false;
             if (isClosed) {
                 close();
@@ -65,17 +74,27 @@ public final class View {
         }
     }
 
-    private List<Row> take(int aboutBytes) {
+    private List<Row> take(int aboutBytes, RowSieve sieve) {
         if (merge == null) {
             merge = mergeLayers();
         }
         List<Row> rows = new ArrayList<>();
-        for (long bytes = 0; bytes < aboutBytes && !hasEnded; ) {
-            Cell row = merge.nextRow();
-            hasEnded = row == null;
-            if (row != null) {
-                rows.add(new Row(row.key(), Objects.requireNonNull(row.value())));
-                bytes += ROW_BYTES + row.keyLength() + row.valueLength();
+        int skips = 0;
+        for (long bytes = 0; bytes < aboutBytes && skips < MOST_SKIPS && !hasEnded; ) {
+            Cell cell = merge.nextRow();
+            hasEnded = cell == null;
+            if (cell != null) {
+                Row row = new Row(cell.key(), Objects.requireNonNull(cell.value()));
+                byte[] needed = sieve.firstNeeded(row);
+                boolean isNeeded = Arrays.equals(needed, row.key());
+                // An empty part would mean the end.
+                if (isNeeded || (++skips == MOST_SKIPS && rows.isEmpty())) {
+                    rows.add(row);
+                    bytes += ROW_BYTES + row.key().length + row.value().length;
+                }
+                if (!isNeeded) {
+                    merge.skipTo(new Cell(needed));
+                }
             }
         }
         return rows;

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +40,30 @@ import org.rocksdb.Status;
 
 final class RocksCheckpointTest {
     private record Written(byte[] key, byte[] value) implements Checkpoint.Change {}
+
+    @Test
+    void aMergeSkipsToAnyRowOfTheCheckpoint(@TempDir Path own) {
+        IntFunction<byte[]> key =
+                row -> ByteBuffer.allocate(5).put((byte) 1).putInt(row).array();
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(own))) {
+            checkpoint.write(IntStream.range(0, 1000)
+                    .mapToObj(row -> new Written(key.apply(2 * row), new byte[1]))
+                    .toList());
+            try (Checkpoint.Cursor cursor = checkpoint.scanAll(new byte[] {0})) {
+                Merge merge = new Merge(false);
+                merge.add(List.of(new Cell(key.apply(100), null, false), new Cell(key.apply(501), new byte[1], false))
+                        .iterator());
+                merge.add(cursor);
+                int[][] soughtAndFound = {{0, 0}, {5, 6}, {99, 102}, {103, 104}, {501, 501}, {502, 502}, {1998, 1998}};
+                for (int[] pair : soughtAndFound) {
+                    merge.skipTo(new Cell(key.apply(pair[0])));
+                    assertThat(merge.nextRow().key()).isEqualTo(key.apply(pair[1]));
+                }
+                merge.skipTo(new Cell(new byte[] {2}));
+                assertThat(merge.nextRow()).isNull();
+            }
+        }
+    }
 
     @Test
     void aReadIsCachedOnlyOnceItHasBeenMade(@TempDir Path own) {

@@ -1,7 +1,9 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.RowSieve;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.host.GraphScan;
+import dev.vatline.kernel.host.GraphSieve;
 import dev.vatline.log.store.View;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.ahead.AheadRows;
@@ -30,6 +32,7 @@ final class KeptCut {
 
     private final View view;
     private @Nullable GraphScan scan;
+    private RowSieve sieve = RowSieve.ALL;
     private @Nullable Part last;
     private @Nullable Question question;
     private long rowsRead;
@@ -44,6 +47,7 @@ final class KeptCut {
     boolean scanAs(int kernel) {
         if (scan == null && partsRead == 0 && question == null) {
             scan = new GraphScan(kernel);
+            sieve = new GraphSieve();
         }
         return isScanned();
     }
@@ -86,7 +90,7 @@ final class KeptCut {
         } else if (hasEnded || question.rowsBefore < rowsRead) {
             answer(OUT_OF_TURN);
         } else {
-            view.read(scan == null ? PART_BYTES : SCANNED_BYTES, this::take);
+            view.read(scan == null ? PART_BYTES : SCANNED_BYTES, sieve, this::take);
         }
     }
 

@@ -108,7 +108,7 @@ final class GraphCut implements AutoCloseable {
         queue.add(() -> probe.askLater(kernel, request), reply -> {
             if (step == Step.READ && take(kernel, reply)) {
                 ask(kernel, step, queue);
-            } else if (step != Step.END) {
+            } else if (step != Step.READ && step != Step.END) {
                 var _ = expect(kernel, reply);
             }
         });

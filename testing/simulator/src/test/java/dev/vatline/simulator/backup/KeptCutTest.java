@@ -44,10 +44,21 @@ class KeptCutTest {
 
     interface Ballast extends Remote {
         Promise<Void> add(int number);
+
+        Promise<Void> hold(int number, Ballast other);
     }
+
+    record Grain(String sand, Ballast other) {}
 
     static final class Sandbag extends Durable<Void> implements Ballast {
         private final Table<Integer, String> sand = table();
+        private final Table<Integer, Grain> grains = table();
+
+        @Override
+        public Promise<Void> hold(int number, Ballast other) {
+            grains.put(number, new Grain("sand".repeat(500), other));
+            return Promise.done();
+        }
 
         @Override
         public Promise<Void> add(int number) {
@@ -80,6 +91,17 @@ class KeptCutTest {
         long calm = new Scene(mishap).search(Long.MAX_VALUE);
         Scene scene = new Scene(mishap);
 
+        assertThat(scene.search(calm / 2)).isEqualTo(calm);
+        assertThat(scene.hasStruck).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSearchThroughTablesWithReferencesReadsEachRowOnce(Mishap mishap) {
+        long calm = new Scene(mishap).withReferences().search(Long.MAX_VALUE);
+        Scene scene = new Scene(mishap).withReferences();
+
+        assertThat(calm).isGreaterThan(2500);
         assertThat(scene.search(calm / 2)).isEqualTo(calm);
         assertThat(scene.hasStruck).isTrue();
     }
@@ -131,13 +153,15 @@ class KeptCutTest {
         final World world;
         final AdminClient operator;
         final SimulatedNode leader;
+        final Client client;
+        final Ballast ballast;
         boolean hasStruck;
 
         Scene(Mishap mishap) {
             this.mishap = mishap;
             world = plan().start();
-            Client client = world.client("east");
-            Ballast ballast = client.create(
+            client = world.client("east");
+            ballast = client.create(
                     "ballast", Ballast.class, Blueprint.of(Sandbag.class).onKernel(KERNEL));
             for (int number = 0; number < 25; number++) {
                 client.await(ballast.add(number));
@@ -145,6 +169,13 @@ class KeptCutTest {
             new Market(world);
             operator = world.operator("east");
             leader = world.leaderOf(KERNEL);
+        }
+
+        /** Once one row of an object mentions a name, a search reads them all. */
+        Scene withReferences() {
+            Ballast other = client.await(client.create("other", Ballast.class, Blueprint.of(Sandbag.class)));
+            client.await(ballast.hold(0, other));
+            return this;
         }
 
         Manifest backUp(Path path, long calmBytes) {

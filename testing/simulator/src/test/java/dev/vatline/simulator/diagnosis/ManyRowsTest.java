@@ -6,12 +6,15 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Promises;
 import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.simulator.node.Traffic.Counter;
+import dev.vatline.simulator.node.Traffic.Tally;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +102,19 @@ class ManyRowsTest {
                         .kernel())
                 .isOne();
         assertThat(probe.rowsRead()).isLessThan(idle / 5);
+    }
+
+    @Test
+    void aSearchForCyclesIsGivenNoRowOfVatsThatHoldNothing() {
+        long before =
+                Cycles.find(office.probe(), new Cycles.Search(1, 1 << 24), 3).rowsRead();
+        IntStream.range(0, 3000)
+                .forEach(i -> office.client.release(
+                        office.client.create("idle-" + i, Tally.class, Blueprint.of(Counter.class))));
+        office.world.settle();
+
+        assertThat(Cycles.find(office.probe(), new Cycles.Search(2, 1 << 24), 3).rowsRead())
+                .isLessThan(before + 100);
     }
 
     @Test
