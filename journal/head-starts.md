@@ -7,7 +7,7 @@ The rule for slow disks did not see a machine that was short of processor time, 
 
 A cause harms nobody if it is older than its follower is late. So a leader **holds its early packets for as long as its followers are often late**, less 5 ms. The slow machine then costs the hops from its own kernels, and not everyone's.
 
-- It times each batch until the follower that releases its packets has synced it, and compares that with the follower's own best. So distance does not count, and whatever else makes an answer late does.
+- It times each batch from its sending until the follower that releases its packets has synced it, and compares that with the follower's own best. So distance does not count, and whatever else makes an answer late does.
 - Lateness is the excess that 85% of batches stay under. The estimate moves by at most 5% of the time that passes, so one pause changes little.
 - A disk that is always slow is never late by its own best. So its lag behind the quickest disk counts too.
 - Past half of a commit's time, the leader sends nothing early, and counts that as `slow_replica`.
@@ -57,6 +57,9 @@ Fifteen nodes at 1,000 vats each shared 32 cores, with keyed chains. Each cell i
 | **And head starts** | 642, 695\* | 307, 357\* | 0.75 to 0.78 | 0.35 to 0.43 |
 
 So `far` lost nothing there, and `near` paid up to 46 ms for it.
+
+All these figures timed a batch from its seal. That took a [wait to share a sync](sharing-syncs.md) for lateness, and a test found a gap of 16 ms adding 103 ms to `near`. The real nodes' disk was crowded, so they may have waited so too.
+They were not timed again.
 
 ## What stands in the way
 

@@ -28,6 +28,7 @@ final class ReleaseTimes {
     private record Owed(long index, long sinceNanos) {}
 
     private static final class Times {
+        final ArrayDeque<Long> unsent = new ArrayDeque<>();
         final ArrayDeque<Owed> owed = new ArrayDeque<>();
         long sealedNanos;
         long timedNanos;
@@ -56,13 +57,16 @@ final class ReleaseTimes {
         if (index > releaser.sentIndex()) {
             Times times = followers.computeIfAbsent(releaser, _ -> new Times());
             times.sealedNanos = clock.getAsLong();
-            times.owed.add(new Owed(index, times.sealedNanos));
+            times.unsent.add(index);
         }
     }
 
-    /** Notes what the followers have synced by now. */
+    /** Notes what the followers have been sent by now, and have synced. A batch that waits to share a sync is not late. */
     void advance() {
         followers.forEach((follower, times) -> {
+            while (!times.unsent.isEmpty() && times.unsent.element() <= follower.sentIndex()) {
+                times.owed.add(new Owed(times.unsent.remove(), clock.getAsLong()));
+            }
             while (!times.owed.isEmpty() && times.owed.element().index <= follower.syncedIndex()) {
                 times.note(times.owed.remove().sinceNanos, clock.getAsLong());
             }
