@@ -45,7 +45,8 @@ final class LoadMonitor {
         storage = machine.storage();
         disk = DiskReport.measure(storage);
         probe = new SpeedProbe(control, machine.cpu());
-        history = new LoadHistory(shards.all().size());
+        // Only one set of loops has kernels to balance, unless a region has been lost.
+        history = new LoadHistory(machine.loops().size() / machine.loopSets());
     }
 
     void start() {

@@ -37,6 +37,7 @@ import dev.vatline.node.map.MapSync;
 import dev.vatline.node.map.OwnFolder;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.peer.ControlPath;
@@ -124,10 +125,21 @@ public final class Node implements Acceptor {
                 firstLoop, machine.storage(), self.map().kernels().size());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
 
-        shards = new Shards(IntStream.range(0, machine.loops().size())
-                .mapToObj(number -> new NodeLoop(
-                        number, self, machine, tuning.peers(), control, leaders, seeds.split(), new FromShards()))
-                .toList());
+        var groups = new GroupLoops(self::map, machine.loops().size(), machine.loopSets());
+        shards = new Shards(
+                IntStream.range(0, machine.loops().size())
+                        .mapToObj(number -> new NodeLoop(
+                                number,
+                                groups,
+                                self,
+                                machine,
+                                tuning.peers(),
+                                control,
+                                leaders,
+                                seeds.split(),
+                                new FromShards()))
+                        .toList(),
+                groups);
 
         load = new LoadMonitor(machine, shards, tuning.balances());
         self.setCallersRequest(change -> administer(new AdminRequest.Amend(change), _ -> {}));
@@ -165,6 +177,7 @@ public final class Node implements Acceptor {
         clients = new ClientAcceptor(
                 self,
                 shards.all().stream().map(shard -> shard.clients).toList(),
+                groups,
                 new ClientAcceptor.Capacity(
                         tuning.maxClients(), tuning.kernel().caps().packetBytes()),
                 tokens,

@@ -21,6 +21,7 @@ import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.peer.ControlPath;
@@ -108,6 +109,7 @@ final class NodeLoop implements PeerRouter.Listener {
 
     NodeLoop(
             int number,
+            GroupLoops groups,
             Self self,
             NodeEnvironment machine,
             PeerRouter.Options options,
@@ -124,8 +126,7 @@ final class NodeLoop implements PeerRouter.Listener {
         tracer = new Tracer(loop, Long.reverse(machine.seed()) + number);
         peers = new PeerRouter(
                 loop, number, self, control.incarnations(), machine.dialer(), options, seeds.split(), this);
-        IntPredicate hasGroup =
-                group -> ClusterMetadata.loopOf(group, machine.loops().size()) == number;
+        IntPredicate hasGroup = group -> groups.fix(group) == number;
         control.watch(peers.channels(), hasGroup);
         replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, outlet::mayOpen, (group, reopen) -> {
             LogTransport transport = peers.transportFor(group, control);

@@ -1,19 +1,19 @@
 package dev.vatline.node;
 
-import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A node's shards, one for each loop, and the ways to reach them from any loop. */
-record Shards(List<NodeLoop> all) {
+record Shards(List<NodeLoop> all, GroupLoops groups) {
     NodeLoop first() {
         return all.getFirst();
     }
 
     NodeLoop of(int group) {
-        return all.get(ClusterMetadata.loopOf(group, all.size()));
+        return all.get(groups.of(group));
     }
 
     /** Runs a task on every shard's loop. */

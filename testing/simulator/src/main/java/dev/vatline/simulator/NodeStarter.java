@@ -81,10 +81,12 @@ final class NodeStarter {
 
     Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
         process.on(host.processor());
-        List<Loop> loops =
-                Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
+        List<Loop> loops = Stream.generate(process::newLoop)
+                .limit((long) plan.loopSets * plan.kernelsPerNode)
+                .toList();
         NodeEnvironment machine = new NodeEnvironment(
                 loops,
+                plan.loopSets,
                 process.newLoop(),
                 host,
                 disk.storage(),

@@ -36,6 +36,7 @@ public final class Plan {
     boolean isDevelopment;
     boolean widensMap = true;
     int kernelsPerNode = 1;
+    int loopSets = 1;
     private boolean isFoundedByInit;
     int clusterVersion = Versions.OF_RELEASE.newest();
     Placement placement = Placement.REGION;
@@ -105,6 +106,12 @@ public final class Plan {
 
     public Plan kernelsPerNode(int count) {
         kernelsPerNode = count;
+        return this;
+    }
+
+    /** As {@code separate_followers}: each node has loops of their own for each region's kernels. */
+    public Plan separateFollowers(boolean areSeparate) {
+        loopSets = areSeparate ? Placement.SPREAD_REGIONS : 1;
         return this;
     }
 

@@ -6,7 +6,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.map.TokenCheck;
-import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
@@ -37,6 +37,7 @@ public final class ClientAcceptor implements Acceptor {
 
     private final Self self;
     private final List<LoopClients> loops;
+    private final GroupLoops groups;
     private final Capacity capacity;
     private final TokenCheck tokens;
     private final Operators operators;
@@ -44,9 +45,15 @@ public final class ClientAcceptor implements Acceptor {
     private final Map<String, Integer> spareByToken = new ConcurrentHashMap<>();
 
     public ClientAcceptor(
-            Self self, List<LoopClients> loops, Capacity capacity, TokenCheck tokens, Operators operators) {
+            Self self,
+            List<LoopClients> loops,
+            GroupLoops groups,
+            Capacity capacity,
+            TokenCheck tokens,
+            Operators operators) {
         this.self = self;
         this.loops = loops;
+        this.groups = groups;
         this.capacity = capacity;
         this.tokens = tokens;
         this.operators = operators;
@@ -114,7 +121,7 @@ public final class ClientAcceptor implements Acceptor {
     }
 
     LoopClients loopOf(int kernel) {
-        return loops.get(ClusterMetadata.loopOf(kernel, loops.size()));
+        return loops.get(groups.of(kernel));
     }
 
     void administer(AdminRequest request, Token token, Consumer<AdminReply> reply) {

@@ -52,6 +52,7 @@ public final class ConfigFile {
             Integer.MAX_VALUE);
 
     private static final int MAX_THREADS = 256;
+    private static final int CORES_FOR_FOLLOWERS = 4;
 
     private ConfigFile() {}
 
@@ -67,6 +68,7 @@ public final class ConfigFile {
                 "listen",
                 "region",
                 "threads",
+                "separate_followers",
                 "programs",
                 "allow_trusted",
                 "hold_posts",
@@ -109,6 +111,11 @@ public final class ConfigFile {
                 listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, kernels), 1, MAX_THREADS),
+                // Takes about 4 ms off a busy hop between regions, for up to a third more processor time. Off on small
+                // machines, which
+                // have no such time to spare. Turn it on after a change to `spread`. See
+                // journal/loops-for-followers.md.
+                top.flag("separate_followers", founding.layout().spansRegions() && cores >= CORES_FOR_FOLLOWERS),
                 // Lets `deploy --trusted` run code that the isolation checks refuse. It gains no speed. Off, since any
                 // administrator could then read this node's keys and files. Turn it on only for your own code that
                 // cannot pass those checks. See journal/trusted-programs.md.

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's configuration file, checked. Every path is absolute.
  *
+ * @param separatesFollowers whether it has that many threads again for each other region's kernels
  * @param allowsTrusted whether it runs programs that were deployed without the isolation checks
  * @param holdsPosts whether the calls for services' HTTP addresses wait, and are not posted, if the file says
  * @param conditions a file of delays, losses and partitions to inject
@@ -31,6 +32,7 @@ public record NodeConfig(
         Address listen,
         Path data,
         int threads,
+        boolean separatesFollowers,
         boolean allowsTrusted,
         Optional<Boolean> holdsPosts,
         @Nullable Path conditions,

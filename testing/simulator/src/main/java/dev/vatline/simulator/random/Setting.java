@@ -413,7 +413,7 @@ public record Setting(
                 && regions == 3
                 && (!chores.contains(Chore.ABANDON) || losesPairs())
                 && (nodesPerRegion < finalReplicas() || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
-            plan.spreadReplicas();
+            plan.spreadReplicas().separateFollowers(new SplittableRandom(seed * 97).nextInt(3) == 0);
         }
         if (!chores.contains(Chore.WIDEN_MAP)) {
             plan.mapOfThree();

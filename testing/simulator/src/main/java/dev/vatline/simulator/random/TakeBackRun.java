@@ -87,6 +87,7 @@ public final class TakeBackRun {
                 .nodesPerRegion(dice.nextInt(4) == 0 ? 3 : 2)
                 .replicas(!beginsOld && seed % 16 == 0 ? 6 : 3)
                 .spreadReplicas()
+                .separateFollowers(new SplittableRandom(seed * 97).nextInt(3) == 0)
                 .logTuning(LogTuning.TINY)
                 .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))
                 .tuning(new Tuning(Settings.DEFAULT, 300, 60_000, 32, true, 100)

@@ -358,6 +358,7 @@ final class SavedCluster implements AutoCloseable {
                 Tuning.DEFAULT.withRunningAhead(true),
                 new NodeEnvironment(
                         List.of(loop),
+                        1,
                         process.newLoop(),
                         host,
                         folder.storage(),
