@@ -169,7 +169,8 @@ public final class SavedSizes {
         }
         if ((rows != 0 || bytes != 0) && isListed(vat) && (isSampled(key) || !isEstimated(vat))) {
             Counts counts = counters.edit(vat);
-            if (!counts.isEstimate) {
+            // An estimate of nothing is deleted, though an ended vat may still have topics' rows outside the sample.
+            if (!counts.isEstimate && counts.rows + rows >= 0) {
                 counts.rows += rows;
                 counts.rowBytes += bytes;
                 counts.keyBytes += counts.isWeighed ? addedKeyBytes(key, old, row) : 0;
