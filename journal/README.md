@@ -115,6 +115,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [The rows of a call](rows-of-a-call.md) | From 10.4 row writes to 6.3, what each change saved, and the rests of heavy flows |
 | [What rows and turns still cost](what-rows-still-cost.md) | A shorter log for 4%, fetching ahead that gained nothing, and followers that apply less |
 | [The missed aims for processor time](missed-processor-aims.md) | Their figures and profile, small gains that real nodes did not show, and the steps that are left |
+| [What a call does](cheaper-turns.md) | Its frames, rows and searches beside the least, waits for memory, and six trials that gained nothing |
 | [Notes of fences](fence-notes.md) | Why a send no longer writes its entry, and what that saved |
 | [A node's own profiles](own-profiles.md) | Why nodes ignore the profiles in the cache for quick starts, and a sixth less garbage |
 | [A dense call in 0.6.0](turns-at-six.md) | Its profile, small gains, and the ideas that were weighed for turns and for the last commit |

@@ -9,7 +9,7 @@ From version 6, the row of an object's entry has none of its own kernel's positi
 An entry is its row and its latest mark. If the rest of the entry encodes as it did, no row is written.
 
 - Notes go oldest first, in the batch in which all their positions are known to have passed.
-- A note also goes after two seconds, or when there are over 8,192 marks. Its entries that still wait are then written whole, as they always were. So a dead peer costs no memory.
+- A note also goes after two seconds, or when there are over 8,192 marks. Its entries that still wait are then written whole, as they always were. So a dead peer costs no memory. One seal does that for about 1,024 old marks.
 - An entry that is removed or written whole gets an empty mark, if a note has it.
 - An entry that a note has stays in memory. A new leader only reads the notes, and applies a mark when it first loads that entry.
 
@@ -35,12 +35,16 @@ A survey applies the notes to the rows that it reads. A move reads whole entries
 | Writes | 6.41 | 5.61 |
 | Of those, entries | 1.32 | 0.48 |
 | Notes | | 0.05 |
-| The kernels, µs, in two rounds | 27.1, 33.8 | 26.4, 33.1 |
-| With followers, checkpoints and the simulator | 36.7, 49.6 | 36.6, 46.0 |
+| The kernels, µs, in six rounds of 30 s | 29.3, 25.5, 33.2, 35.0, 29.6, 32.6 | 28.9, 25.3, 32.7, 34.1, 29.1, 32.0 |
+| With followers, checkpoints and the simulator | 38.5, 36.2, 46.6, 46.1, 41.8, 46.4 | 37.6, 35.2, 45.4, 44.1, 40.3, 44.9 |
+
+That is **2.4 to 4.4%** of the second figure in each round, and so about 2% of a real node, where I expected 4 to 5. Real nodes were not timed.
+At first an entry kept its row's bytes in an array. Fetching that from memory at the seal took back 2 to 4% of the kernels' time, so the bytes are now in the entry itself.
 
 The entries that are left belong to hand-overs, which change a weight, and to resolvers.
 
 ## Tests
 
 `FenceNotesTest` crashes and moves a sender whose frame cannot pass. In `AblationTest`, random runs break the order if a new leader ignores the notes, or if a noted entry may leave memory.
+45,702 fresh random runs of bare kernels at version 6 passed, and so did 649 of 650 on whole clusters. The other found [an older bug](cheaper-turns.md#a-bug-on-the-way).
 `PeakCostTest` now allows 5.3 writes in place of 6.1, and leaves the notes out with the other rows that each batch has.

@@ -91,7 +91,7 @@ with 2.4 kB less garbage. Each is too small to time alone, so these are its own 
 
 | Step | Promises, of a dense call | Why not yet |
 |---|---|---|
-| Write no entry for a fence. Keep a batch's fences in one note, until its frames have passed. | At most 4 to 5%. A hack with no note wrote 5.4 rows in place of 6.4, and took 7% off the kernel, its store and checkpoints. | It changes what order rests on after a crash, and every reader of stored entries. |
+| Write no entry for a fence. Keep a batch's fences in one note, until its frames have passed. | At most 4 to 5%. A hack with no note wrote 5.4 rows in place of 6.4, and took 7% off the kernel, its store and checkpoints. | It was [built later](fence-notes.md), and saved about 2%. |
 | A collector with cheaper barriers | 2 to 5%. The parallel one took 32.8 and 34.7 µs against 34.2 and 35.6, and saved 7% in an earlier trial. | On real nodes it [gave that back in pauses](relieving-the-loop.md), and a full collection could cost a node its leads. |
 | Followers apply nothing, and take the leader's checkpoints | About 9% | A takeover would take [0.6 to 1.5 s](what-rows-still-cost.md#what-was-weighed-and-not-built). |
 | A log of inputs, which includes that | Up to 15% | The same, and it needs exact replay across releases. |

@@ -31,6 +31,10 @@ final class FenceNotes implements Table.Sidecar<Entry> {
     private static final long MOST_MILLIS = 2_000;
 
     private static final int MOST_MARKS = 8192;
+
+    /** All of an earlier leader's notes grow old at once. One seal writes the entries of only about this many marks for that. */
+    private static final int SEAL_MARKS = 1024;
+
     private static final byte[] PADDING = new byte[Noted.ROW_BYTES];
 
     /** An entry's own last frames, by their sequence numbers on the link to its home. With neither, it cancels the earlier marks. */
@@ -128,8 +132,8 @@ final class FenceNotes implements Table.Sidecar<Entry> {
 
     /** Comes last before a flush. */
     void seal() {
-        while (!notes.isEmpty() && (hasPassed(notes.getFirst()) || isOverdue(notes.getFirst()))) {
-            deleteFirst();
+        for (int waiting = 0; !notes.isEmpty() && mustGo(notes.getFirst(), waiting); ) {
+            waiting += deleteFirst();
         }
         entries.leaveOut(this::takeFence);
         if (!unsealed.isEmpty()) {
@@ -219,11 +223,15 @@ final class FenceNotes implements Table.Sidecar<Entry> {
                 && (mark.aside == 0 || links.isKnownPassed(mark.home, position(self, mark.aside)));
     }
 
-    private boolean isOverdue(Note note) {
-        return markCount > MOST_MARKS || store.timeMillis() - note.sinceMillis > MOST_MILLIS;
+    /** @param waitingMarks how many that may not have passed this seal has deleted already */
+    private boolean mustGo(Note note, int waitingMarks) {
+        return hasPassed(note)
+                || markCount > MOST_MARKS
+                || (store.timeMillis() - note.sinceMillis > MOST_MILLIS && waitingMarks < SEAL_MARKS);
     }
 
-    private void deleteFirst() {
+    /** Returns how many of its marks may not have passed. */
+    private int deleteFirst() {
         Note note = notes.removeFirst();
         for (Mark mark : note.marks.subList(note.passed, note.marks.size())) {
             Entry entry = hasPassed(mark) ? null : entries.peek(mark.holder, mark.name);
@@ -237,6 +245,7 @@ final class FenceNotes implements Table.Sidecar<Entry> {
         }
         store.rowsToChange().delete(keyOf(first++));
         markCount -= note.marks.size();
+        return note.marks.size() - note.passed;
     }
 
     private long nextNumber() {

@@ -24,6 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FenceNotesTest {
     private static final long FROZEN_MILLIS = 20_000;
 
+    private static final int LOTS = 12;
+    private static final int LOT = 1_000;
+
     private Script script = new Script();
     private long ann;
     private long bob;
@@ -127,6 +130,42 @@ class FenceNotesTest {
         script.rig.clock.runFor(2 * FROZEN_MILLIS);
         assertThat(lost).isNotEmpty();
         assertThat(script.seen).containsExactly("open", "second", "transfer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 3000", "100000, 3000"})
+    void moreFencesThanTheNotesMayHoldAllOutlastACrash(int cachedRows, long waitMillis) {
+        start(cachedRows, Versions.V6);
+        List<long[]> lots = new ArrayList<>();
+        script.on("make", play -> {
+            long[] made = LongStream.range(0, LOT).map(_ -> play.makeObject()).toArray();
+            play.tell(play.argument(0), "hold", made);
+        });
+        script.on("hold", play -> {
+            lots.add(play.delivery.message().references());
+            play.act(new Act.Put(ann, new byte[] {(byte) lots.size()}, value("row", lots.getLast())));
+        });
+        script.on("each", play -> LongStream.of(lots.get(play.number())).forEach(object -> play.tell(object, "idle")));
+        for (int lot = 0; lot < LOTS; lot++) {
+            script.client.ask(carol, "make", ann);
+        }
+        script.settle();
+
+        script.rig.network.freeze(1, 2, FROZEN_MILLIS);
+        for (int lot = 0; lot < LOTS; lot++) {
+            script.client.ask(ann, "each " + lot);
+        }
+        assertThat(notes()).hasSizeBetween(1, LOTS - 1);
+        annsMachine().crash(10);
+        commitAfter(100);
+        commitAfter(waitMillis);
+
+        int[] fenced = {0};
+        FenceNotes.forEachEntry(annsMachine().rows, (key, entry) -> {
+            fenced[0] += entry.handle.home == 2 && entry.handle.followed().length > 0 ? 1 : 0;
+        });
+        assertThat(fenced[0]).isEqualTo(LOTS * LOT);
+        script.rig.clock.runFor(2 * FROZEN_MILLIS);
     }
 
     private void start(int cachedRows, int version) {
