@@ -25,6 +25,11 @@ public enum Claim {
     REDELIVERY("a published object gets unanswered calls again, in order"),
     SERVICE_ANSWER("a service's call has one key, and an answer that the outside gave"),
     SERVICE_ORDER("the outside first sees a lane's calls in their order"),
+    TOPIC_ENTRIES("a subscriber gets each vat's entries in order, with none lost or invented"),
+    TOPIC_REPEATS("an entry that comes again is the same, with its first id"),
+    CALLER("a turn and its entries have their true caller, which nobody can choose"),
+    HISTORY("a story has each of its turns once, with its caller, arguments and outcome"),
+    HISTORY_RIGHT("a token without the right reads no story and no topic"),
     TIMERS("a timer fires once, never early, and not if cancelled"),
     UNIQUE_IDS("unique ids and call ids are never repeated"),
     MONEY("every balance is what the results say"),
@@ -77,6 +82,7 @@ public enum Claim {
     SAW_VERSIONS("(the run had laps that spanned two versions)"),
     SAW_POST_RETRY("(the run had keyed POSTs that went unanswered)"),
     SAW_SERVICE_REPEAT("(the run had services' calls that were attempted again)"),
+    SAW_ENTRY_REPEAT("(the run had entries that came again)"),
     SAW_SOCKET_END("(the run had JavaScript sessions that ended midway)");
 
     private final String text;

@@ -2,6 +2,7 @@ package dev.vatline.audit.cluster;
 
 import dev.vatline.audit.check.UpgradeEvidence.Phase;
 import dev.vatline.audit.versions.AddedCounter;
+import dev.vatline.audit.versions.Books;
 import dev.vatline.audit.versions.FirstCounter;
 import dev.vatline.audit.versions.FirstMeter;
 import dev.vatline.audit.versions.MigratedCounter;
@@ -21,6 +22,7 @@ public final class Program {
     public static final String NAME = "audit";
 
     private static final List<Class<?>> NOT_IN_ALL = List.of(
+            Books.class,
             FirstMeter.class,
             SecondMeter.class,
             AddedCounter.class,
@@ -30,9 +32,11 @@ public final class Program {
 
     private final Cluster cluster;
     private final Path jar;
+    private final List<Class<?>> inEveryVersion;
     private final List<Phase> history = new CopyOnWriteArrayList<>(List.of(Phase.FIRST));
 
-    public Program(Cluster cluster, Path jar) {
+    public Program(Cluster cluster, Path jar, List<Class<?>> inEveryVersion) {
+        this.inEveryVersion = inEveryVersion;
         this.cluster = cluster;
         this.jar = jar;
         cluster.launcher.run("deploy", jarWith(FirstMeter.class, FirstCounter.class), "--name", NAME);
@@ -92,7 +96,7 @@ public final class Program {
         }
         try (FileSystem files = FileSystems.newFileSystem(Files.copy(jar, version))) {
             for (Class<?> other : NOT_IN_ALL) {
-                if (!List.of(own).contains(other)) {
+                if (!List.of(own).contains(other) && !inEveryVersion.contains(other)) {
                     for (Class<?> member : other.getNestMembers()) {
                         Files.delete(files.getPath(member.getName().replace('.', '/') + ".class"));
                     }

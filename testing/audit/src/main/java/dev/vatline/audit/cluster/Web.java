@@ -51,7 +51,11 @@ public final class Web {
     }
 
     public WebReply post(Node node, String token, @Nullable String key, String json) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.web() + "/call"))
+        return post(node, "/call", token, key, json);
+    }
+
+    public WebReply post(Node node, String path, String token, @Nullable String key, String json) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(node.web() + path))
                 .header("Authorization", "Bearer " + token)
                 .timeout(TIMEOUT)
                 .POST(HttpRequest.BodyPublishers.ofString(json));

@@ -32,6 +32,7 @@ public final class Audit {
             new Rotation(),
             new Backups(),
             new Services(),
+            new Events(),
             new Backlog(),
             new LargeValues(),
             new Clocks());

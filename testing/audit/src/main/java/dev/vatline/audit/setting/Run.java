@@ -54,7 +54,8 @@ final class Run {
 
     private CompletableFuture<?> begin() {
         cluster.start(setting.shape(), configuration());
-        Program program = new Program(cluster, checkout.resolve("testing/audit/target/audit.jar"));
+        Program program =
+                new Program(cluster, checkout.resolve("testing/audit/target/audit.jar"), setting.ownClasses());
         Stage stage = new Stage(cluster, program, verdict);
         play(stage);
         cluster.control("set --clear");

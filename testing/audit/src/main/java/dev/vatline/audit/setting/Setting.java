@@ -29,6 +29,11 @@ interface Setting {
         return checkout;
     }
 
+    /** What its program has beyond the others'. */
+    default List<Class<?>> ownClasses() {
+        return List.of();
+    }
+
     default boolean runsUnasked() {
         return true;
     }
