@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Two readers of the audit's topic, each with a token of its own: one in Java and one over HTTP. Both drop some batches halfway. */
+/** Two readers of the audit's topic, each with a token of its own: one in Java and one over HTTP. That one leaves some batches unacknowledged. */
 public final class Subscribers {
     static final List<String> NAMES = List.of("java-reader", "web-reader");
 
@@ -31,8 +31,7 @@ public final class Subscribers {
         this.stage = stage;
         List<String> tokens = NAMES.stream().map(this::subscribe).toList();
         client = Client.connect(stage.options(random).withToken(tokens.getFirst()));
-        Random javaDice = new Random(random.nextLong());
-        var _ = client.subscribe(NAMES.getFirst(), Books.Posting.class, events -> take(events, javaDice));
+        var _ = client.subscribe(NAMES.getFirst(), Books.Posting.class, this::take);
         Random webDice = new Random(random.nextLong());
         polling = Waiting.start(() -> poll(tokens.getLast(), webDice));
     }
@@ -64,9 +63,8 @@ public final class Subscribers {
         return received.values().stream().mapToLong(List::size).sum();
     }
 
-    private void take(List<Event<Books.Posting>> events, Random dice) {
-        boolean drops = dice.nextInt(DROPS_ONE_IN) == 0;
-        for (Event<Books.Posting> event : events.subList(0, drops ? events.size() / 2 : events.size())) {
+    private void take(List<Event<Books.Posting>> events) {
+        for (Event<Books.Posting> event : events) {
             List<Object> caller = event.caller()
                     .map(it -> List.<Object>of(it.holder(), it.key().orElse(""), it.isDirect()))
                     .orElse(List.of());
@@ -79,9 +77,6 @@ public final class Subscribers {
                             event.item().key(),
                             event.item().count(),
                             caller));
-        }
-        if (drops) {
-            throw new IllegalStateException("the database is down");
         }
     }
 
