@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
 /** The same number of calls to vats that are picked by chance: without an entry, and with one each. A subscriber then reads them all. */
 final class TopicsCase {
     private static final int VATS = 100_000;
-    private static final int MOST_CALLS = 100_000;
+    private static final int USUAL_CALLS = 100_000;
 
     private final Map<String, Long> lastCounts = new HashMap<>();
     private final CompletableFuture<Void> allRead = new CompletableFuture<>();
@@ -32,7 +32,7 @@ final class TopicsCase {
     static void run(Trial trial) {
         Client client = trial.client();
         int vats = trial.scaled(VATS);
-        int calls = Math.min(MOST_CALLS, 100 * vats);
+        int calls = Math.max(vats, Math.min(USUAL_CALLS, 100 * vats));
         String topic = trial.name("lines");
         var _ = trial.each(
                 vats,
