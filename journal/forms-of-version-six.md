@@ -10,7 +10,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | Form | What holds it back |
 |---|---|
 | A label in a c-list's entry, `Space.LABELS`, and the call `service.flush` | The kernel's version, or a client's connection's |
-| A kin in a copy, a handle or an entry, a `Sender` in a call's context, `Space.KIN`, a lane's table `birth`, a service's three tables of refusals, and its calls `acceptUntil` and `hasRefused` | `Lane`, by its kernel's version |
+| A kin in a copy, a handle or an entry, a `Sender` in a call's context, `Space.KIN`, a lane's table `birth`, its step, a service's tables of refusals and of stranded lanes, and its calls `acceptUntil`, `hasRefused` and `keepLost` | `Lane`, by its kernel's version |
 | `Space.OWNED_FAILURES`, the frame `Failed`, an owner in `Unseen`, `Observe` or a watcher's ticket, and `Answer.repeated` | `Failures.ownerFor` gives no owner at 5. |
 | `Space.SKIPS`, a skip of any length, the keys 1 and 2 in `Gaps`, and the fourth number of `Doubts` | `Skips.isDue`, `Gaps.addMissing` and `Doubts.seal`. At 5 an override skips 2^30 positions, as before. |
 | `Space.FENCE_NOTES`, and an entry's row without its fence | `FenceNotes.takeFence` |

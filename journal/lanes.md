@@ -149,8 +149,8 @@ The vat's kernel has the same rows in both, and so has the service. Only the two
 | A call on an old object teaches its caller the kin | The first such call after the raise is still unordered, and that is the test's history. |
 | Break old references at the raise | It fails one payment for each lane of a program that follows 0.5.0's manual. |
 
-**A call that is lost inside a moved service** fails the shared chain of receipts. That breaks all of the lane's earlier objects, bystanders' too, but only while the object that took the call is held.
-If its caller lets that one go before the loss is found, a later call on its other reference runs. It needs an abandoned kernel, and the lost call fails loudly.
+**A call that is lost inside a moved service** fails the shared chain of receipts. That breaks all of the lane's earlier objects, bystanders' too, since the failure does not say whose calls were in it.
+At first the failure went with the object that had taken the call, so a caller that had let that one go ran a later call on its other reference. A lane object now awaits its receipt in a step, once for each chain and not for each call, and the queue keeps the object if that fails.
 
 ## Positions
 

@@ -103,6 +103,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** The calls that have deadlines of their own. From cluster version 6 on. */
     private final Table<Long, Expiry> expiries = table();
 
+    /** The last object in each lane whose receipt has failed, which only the loss of a kernel causes. */
+    private final Table<String, AnyMethod> stranded = table();
+
     /** See {@link RefusedCallers}. */
     private final Table<RefusedCallers.Caller, Long> refusalTimes = table();
 
@@ -268,6 +271,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             hasRefused(origin);
         }
         return Promise.done();
+    }
+
+    @Override
+    public void keepLost(AnyMethod source, String lane) {
+        stranded.put(lane, source);
     }
 
     @Override

@@ -25,6 +25,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** What a service's callers hold. It takes any call, and puts it in the queue of its lane, until one is refused. */
 final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.Forwarder {
     private static final int MOST_FLUSH_BYTES = 2 << 10;
+
+    /** The method of its only step. */
+    static final String RECEIVED = "service.received";
 
     private final Service service;
     private final String lane;
@@ -80,7 +84,10 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
 
     @Override
     public Outcome forward(Value message, TurnScope scope) {
-        if (!Values.methodOf(message).equals(TimedCall.METHOD)) {
+        if (scope.delivery().isContinuation()) {
+            reviewReceipt(scope);
+            return Outcome.Data.NOTHING;
+        } else if (!Values.methodOf(message).equals(TimedCall.METHOD)) {
             return forward(message, Act.Await.NEVER, scope);
         } else if (!scope.delivery().keepsLabels()) {
             return Unattempted.badDeadline("the service's kernel is not at cluster version 6 yet");
@@ -148,13 +155,32 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         }
         // With references, and all that their promises lead to, the call may have to wait at the gate for memory.
         if (receipt != null || message.references().length > 0 || !isQueueAtHand(scope)) {
+            Service earlier = receipts.get("");
             Service next = queue.receipt();
             receipts.put("", next);
             if (birth.containsKey("")) {
                 scope.add(new Act.Label(nameOf(next), receiptLabel()), 0);
+                if (earlier == null || Promise.of(earlier).isSettled()) {
+                    awaitReceipt(next, scope);
+                }
             }
         }
         return Outcomes.of(answer.promise(), scope);
+    }
+
+    /** The step holds this object, so that its kin learn of a loss even if its holders have let it go. */
+    private static void awaitReceipt(Service receipt, TurnScope scope) {
+        scope.await(Values.message(RECEIVED, List.of(receipt), scope), nameOf(receipt));
+    }
+
+    private void reviewReceipt(TurnScope scope) {
+        Service own = receipts.get("");
+        if (own != null && !Promise.of(own).isSettled()) {
+            awaitReceipt(own, scope);
+        } else if (own != null && !Promise.of(own).succeeded()) {
+            renew(service);
+            service.keepLost(this, lane);
+        }
     }
 
     @Override
@@ -170,7 +196,7 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         return receipt == null || Promise.of(receipt).isSettled() ? service : receipt;
     }
 
-    /** Its own if that has failed, and otherwise the last of its kin's. The call that one waits for holds the object that has it. */
+    /** Its own if that has failed, and otherwise the last of its kin's. */
     private @Nullable Service latestReceipt() {
         Service own = receipts.get("");
         Birth made = birth.get("");

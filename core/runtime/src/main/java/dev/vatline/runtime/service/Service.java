@@ -59,6 +59,9 @@ public interface Service extends Remote {
     /** From a {@link Lane}, behind the calls that it has passed on. It names the vat that made them, or is empty. From cluster version 6 on. */
     Promise<Void> flush(AnyMethod source, Origin origin, String caller);
 
+    /** From a {@link Lane} whose receipt has failed. Its kin find that receipt for as long as it is held. From cluster version 6 on. */
+    void keepLost(AnyMethod source, String lane);
+
     /** From a {@link Lane} that has broken, behind the last call that it passed on. */
     void hasBroken(long source);
 

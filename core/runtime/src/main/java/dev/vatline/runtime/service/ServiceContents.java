@@ -12,6 +12,7 @@ public final class ServiceContents {
         return className.equals(Lane.class.getSimpleName())
                 && !method.equals(Service.AnyMethod.BREAK)
                 && !method.equals(LaneName.FLUSH)
+                && !method.equals(Lane.RECEIVED)
                 && !method.equals(TimedCall.METHOD);
     }
 

@@ -97,11 +97,7 @@ final class TurnLanes {
                         scope.handle(lane),
                         Values.message(LaneName.FLUSH, List.of(scope.delivery().vatName()), scope))
                 .name();
-        long[] awaited = {answer};
-        Delivery delivery = scope.delivery();
-        Value step = Step.withoutResult(Values.message(FLUSHED, List.of(untyped(answer), untyped(lane)), scope));
-        long id = delivery.freshStep(awaited, Act.Await.NEVER);
-        scope.add(new Act.Await(id, delivery.object(), step, awaited, 1, Act.Await.NEVER), step.sizeBytes());
+        scope.await(Values.message(FLUSHED, List.of(untyped(answer), untyped(lane)), scope), answer);
     }
 
     private Remote untyped(long name) {

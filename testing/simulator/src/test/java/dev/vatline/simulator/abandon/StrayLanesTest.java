@@ -66,6 +66,19 @@ class StrayLanesTest {
     }
 
     @Test
+    void aLossBreaksTheCallersOtherReferenceAlsoIfItHasLetTheFirstGo() {
+        var lost = lane.count(1);
+        client.release(lane);
+        site.world.run(SECOND);
+        site.abandonTheSouth();
+        serve();
+        assertThat(site.failureOf(lost)).isNotEmpty();
+        site.world.settle();
+
+        assertThat(site.failureOf(second.count(2))).isEqualTo("Stranded");
+    }
+
+    @Test
     void ifTheKernelComesBackAllRunInOrderThoughTheServiceRestartsAndMoves() {
         List<Integer> numbers = IntStream.rangeClosed(1, 300).boxed().toList();
         List<Promise<Integer>> results = new ArrayList<>();
