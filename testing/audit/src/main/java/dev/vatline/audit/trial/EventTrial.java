@@ -18,7 +18,6 @@ import dev.vatline.values.topic.Story;
 import dev.vatline.values.topic.Subscriber;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -127,15 +126,17 @@ public final class EventTrial implements Trial {
                 stage.expect(
                         Claim.HISTORY_RIGHT,
                         "reading a story in Java, subscribing, and sending a subscriber entries, with " + file,
-                        Collections.nCopies(3, "NOT_RUN"),
-                        List.<Promise<?>>of(
-                                        client.frontDesk().history(vat, Optional.empty()),
-                                        client.frontDesk().changeSubscriber(Books.TOPIC, vat, true),
-                                        client.service(reader, Subscriber.class, "")
-                                                .receive(Batch.of(Books.TOPIC, List.of())))
-                                .stream()
-                                .map(result -> Stage.outcome(client, result).certainty())
-                                .toList());
+                        List.of("NotAllowed", "NotAllowed", "NOT_RUN"),
+                        List.of(
+                                Stage.outcome(client, client.frontDesk().history(vat, Optional.empty()))
+                                        .type(),
+                                Stage.outcome(client, client.frontDesk().changeSubscriber(Books.TOPIC, vat, true))
+                                        .type(),
+                                Stage.outcome(
+                                                client,
+                                                client.lookup(reader, Subscriber.class)
+                                                        .receive(Batch.of(Books.TOPIC, List.of())))
+                                        .certainty()));
             }
             stage.expect(
                     Claim.HISTORY_RIGHT,
