@@ -141,7 +141,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Continuous backup](archive.md) | An archiver that pulls the logs, and cuts that keep no rows |
 | [Trial restores](trial-restores.md) | A copy holds its services' calls until an operator releases them |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
-| [Callers](callers.md) | How a turn learns who asked, and why no request says so until a program asks |
+| [Callers](callers.md) | How a turn learns who asked, and why no request says so unless it can lead to a program that asks |
 | [Topics and history](topics-and-history.md) | Entries in their vats, a log of pointers in each kernel, and subscribers as services |
 | [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Quotas](quotas.md) | How much a vat may save, and which versions of a program stay |
@@ -159,7 +159,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | Entry | Subject |
 |---|---|
 | [Services](services.md) | Calling the outside through a vat that queues, and showing calls that nobody answers |
-| [Lanes](lanes.md) | One reference for each caller and lane, and positions that let a receiver refuse a late attempt |
+| [Lanes](lanes.md) | One order and one break for all of a caller's references to a lane, and positions that let a receiver refuse a late attempt |
 | [HTTP to the outside](http-clients.md) | One client for posts and spans, and the web port behind proxies |
 | [Values](values.md) | Encoding messages and fields |
 | [A turn's cost](turn-cost.md) | Generated accessors, and why objects are still decoded for each turn |

@@ -54,6 +54,9 @@ Programs are spread over the shards, so a release asks every kernel, lists the r
 | Another program asks | 6,574,060 | 0.15%, which is chance |
 | These chains carry their callers, with a UUID in 17 bytes | 7,253,551 | 10.5% |
 
+A request that is spared still has its methods' names read and looked up, once where it enters. That takes 43 to 67 ns for each call in a loop by itself, against about 100 µs for a call at the peak. Two whole clusters have not been timed side by side.
+A keyed POST also carries its holder as far as its key's shard, and into the step that waits there, since the host's own call is not judged. That has not been measured.
+
 ## What carries one
 
 - **A step has the caller of the turn that saved it.** Taking that of whoever settles its promise would let a worker, or any holder of a resolver, lend a name to work that it never saw.
@@ -64,4 +67,4 @@ Programs are spread over the shards, so a release asks every kernel, lists the r
 
 ## Checks
 
-`EventTraffic` demands the true holder, key and directness on every entry, in the random runs. `EventRunsTest` shows that they fail if a step forgets its caller, or if a vat's own call stays direct.
+`EventTraffic` demands the true holder, key and directness on every entry, in the random runs. `EventRunsTest` shows that they fail if a step forgets its caller, if a vat's own call stays direct, or if a listed method's request loses it.

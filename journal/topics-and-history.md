@@ -45,14 +45,29 @@ A story stops after 1,000 turns in a row, or a timer that sets itself again woul
 | 1,000 | 311 µs, with the compiler's warm-up | 285 µs | 77 µs |
 | 100,000 | 175 µs | 299 µs | 66 µs |
 
-Reading does not grow with the number of vats. A million vats are `--scale 10`, which has not been run.
+Later runs, on ten to sixteen cores of a machine with a load of 60 to 140, again single:
+
+| Vats | Entries | A call | A call that emits | Reading and deleting an entry | Entries read a second |
+|---|---|---|---|---|---|
+| 1,000, after a warm-up | 100,000 | 251 µs | 232 µs | 55 µs | 10,300 |
+| 1,000,000 | 100,000 | 186 µs | 319 µs | 89 µs | 10,300 |
+| 1,000,000 | 1,000,000 | 182 µs | 293 µs | 65 µs | 13,800 |
+
+Nothing broke with a million entries waiting in a million vats, with 3 GiB of heap a node, and none came out of order. Reading does not grow with the number of vats. Emitting costs about 110 µs more there, and less than the noise at 1,000.
+A vat's first entry also adds its head's row, which may be the difference, but it has not been profiled. The rates say little on such a machine. The bench now emits at least as many entries as it has vats.
 
 ## Checks
 
 `EventTraffic` runs in `vatline sim`: vats move, come back and end, while three subscribers fail, crash, come late and leave. 100 runs were made: 40 in `EventRunsTest`, and 60 from seed 7200000 with `--services`.
 Three of those 60 first failed since the checker refused a call that was recorded as failed when its vat had ended, which is true. Seed 7200012 failed for a reason in the simulator, which the second reading found.
 `EventRunsTest` shows that the runs fail if a target offers nothing, if an ended vat does not wait, or if no turn is recorded. `EventsIT` reads the payment hub's events in all three ways on real nodes, through moves, an upgrade and a kill of every node.
-Those runs have no upgrade, restore or abandoned kernel beside topics. `TopicDisasterStormTest` has the last two, and `TopicsTest` one upgrade.
+Those runs have no restore or abandoned kernel beside topics, which `TopicDisasterStormTest` has.
+
+The emitters are now a deployed program, which is upgraded among three versions during the faults. Each story must name the jar that emitted its entry. In a run that raises the cluster's version, the vats are made at version 5,
+and their first upgrade is offered every 50 ms until it is taken. `EventRunsTest` makes 40 runs of each kind.
+
+The audit's setting `events` does the same on three real nodes, with a Java reader and an HTTP reader. Each node is killed, one loses its disk and one is paused, while vats move and the program is upgraded and rolled back. Then all are killed.
+Its first run had 52 pairs of vats and 525 repeats, with no entry lost, invented or out of order. It failed only on two mistakes in its own check of a narrow token, and a second seed passed once those were mended.
 
 ## Changed tests
 
