@@ -59,7 +59,6 @@ public interface Connection {
 
     /** Has its packets read at once even while its loop {@linkplain Loop#doze dozes}. */
     default void markUrgent() {}
- default void markMovable() {}
 
     /** Whether the other side is in this process, and so cannot fall silent while this side runs. */
     default boolean isLocal() {

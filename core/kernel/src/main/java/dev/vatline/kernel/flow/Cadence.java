@@ -81,7 +81,7 @@ final class Cadence {
      * busy thus commits at once for its neighbours and clients, and packets that have far to go ride on those commits.
      */
     long nanos(long roundTripMillis) {
-        return isQuiet() ? 0 : dev.vatline.base.Probe.get("T",0) > 0 ? nanos() : Math.max(nanos(), (long) affordableNanos((double) roundTripMillis * 1e6));
+        return isQuiet() ? 0 : Math.max(nanos(), (long) affordableNanos((double) roundTripMillis * 1e6));
     }
 
     /** The least time from one seal to the next. There is no wait in which no further turn is expected. */
@@ -89,12 +89,12 @@ final class Cadence {
         double turnsPerNano = turns / MEMORY_NANOS;
         double affordableNanos = affordableNanos(meanRoundTripNanos());
         double nanos = Math.min(turnsPerNano * SECOND_NANOS * NANOS_PER_TURN_A_SECOND, affordableNanos);
-        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : dev.vatline.base.Probe.get("T",0) > 0 ? dev.vatline.base.Probe.get("T",0)*1_000_000 : (long) Math.max(nanos, stretchedNanos());
+        return isQuiet() || nanos * turnsPerNano < 1 ? 0 : (long) Math.max(nanos, stretchedNanos());
     }
 
     /** As {@link #nanos()}, for a kernel that is behind. Work that is left at a seal becomes rows, which puts it further behind. */
     long longestNanos() {
-        if (dev.vatline.base.Probe.get("T",0) > 0) return nanos(); return nanos() == 0 ? 0 : (long) (mostStretchedNanos() * (mostStretchedNanos() > LONGEST_NANOS ? dev.vatline.base.Probe.get("late",1) : 1));
+        return nanos() == 0 ? 0 : (long) mostStretchedNanos();
     }
 
     /** How long each peer should leave between its packets. It is zero unless batches have stretched. */
@@ -105,8 +105,8 @@ final class Cadence {
 
     private double stretchedNanos() {
         double mostNanos = mostStretchedNanos();
-        double nanos = Math.min((double) usualBusyNanos * 100 / dev.vatline.base.Probe.get("busy",70), mostNanos);
-        double strainedNanos = Math.min((double) usualBusyNanos * 100 / Math.max(85,dev.vatline.base.Probe.get("busy",70)), STRAINED_STRETCH * mostNanos);
+        double nanos = Math.min((double) usualBusyNanos / MOST_BUSY_SHARE, mostNanos);
+        double strainedNanos = Math.min((double) usualBusyNanos / STRAINED_SHARE, STRAINED_STRETCH * mostNanos);
         // With only a few peers, or only near ones, longer batches would not help.
         return mostNanos > LONGEST_NANOS ? Math.max(nanos, strainedNanos) : nanos;
     }

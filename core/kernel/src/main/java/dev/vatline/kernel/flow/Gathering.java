@@ -80,8 +80,7 @@ public final class Gathering {
      * @param roundTripMillis to the nearest of those who wait for the batch
      */
     public long remainingNanos(long nowNanos, boolean isBehind, long roundTripMillis) {
-        if (dev.vatline.base.Probe.get("T",0) > 0) return cadence.nanos() - (nowNanos - sealedNanos);
-long behindNanos = isBehind ? behindNanos() : 0;
+        long behindNanos = isBehind ? behindNanos() : 0;
         return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos(roundTripMillis)) - (nowNanos - sealedNanos);
     }
 

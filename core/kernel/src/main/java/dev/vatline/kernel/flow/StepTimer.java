@@ -23,7 +23,7 @@ public final class StepTimer {
         long otherNanos = isBehind ? nowNanos - endNanos : 0;
         long intakeNanos = isBehind ? nowNanos - intakeSinceNanos : 0;
         long mostNanos = Math.clamp(TURNS_TO_INTAKE * lastIntakeNanos, LONG_NANOS, LONGEST_NANOS);
-        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * intakeNanos, Costs.QUANTUM_NANOS, dev.vatline.base.Probe.get("step",0) > 0 ? 500_000 : mostNanos);
+        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * intakeNanos, Costs.QUANTUM_NANOS, mostNanos);
         lastIntakeNanos = intakeNanos;
         return otherNanos;
     }

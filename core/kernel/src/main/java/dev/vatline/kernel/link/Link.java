@@ -185,7 +185,7 @@ final class Link {
             flight.leaveTotal();
             ask(nowMillis);
         }
-        if (transmitMillis > nowMillis + settings.earlyMillis() || nowMillis < gapEndMillis()) { if (!outbox.unsent.isEmpty()) dev.vatline.base.Probe.ev(isBlocked ? 40 : transmitMillis <= nowMillis ? 41 : 43,peer,outbox.unsent.cost());
+        if (transmitMillis > nowMillis + settings.earlyMillis() || nowMillis < gapEndMillis()) {
             return;
         }
         if (nowMillis - windowMillis >= Grants.LAPSE_MILLIS) {
@@ -201,8 +201,7 @@ final class Link {
                 outputs.add(packet(chunks, nowMillis, ownGapMillis));
             }
         } while (maySendInTurn(nowMillis) || maySendShared());
-        if (!outbox.unsent.isEmpty()) dev.vatline.base.Probe.ev(isBlocked ? 40 : 44,peer,outbox.unsent.cost());
-if (isBlocked || outbox.unsent.isEmpty()) {
+        if (isBlocked || outbox.unsent.isEmpty()) {
             pacer.paused();
             transmitMillis = NEVER;
         } else {
@@ -330,7 +329,7 @@ if (isBlocked || outbox.unsent.isEmpty()) {
     }
 
     private long gapEndMillis() {
-        return gapMillis == 0 || dev.vatline.base.Probe.get("nogap",0) == 1 ? Long.MIN_VALUE : packetMillis + gapMillis;
+        return gapMillis == 0 ? Long.MIN_VALUE : packetMillis + gapMillis;
     }
 
     private long wantedBytes() {

@@ -57,7 +57,7 @@ public final class SyncGap {
             return false;
         }
         long nowNanos = scope.nowNanos();
-        long gapNanos = Math.max(leastNanos, crowdedGapNanos * dev.vatline.base.Probe.get("gap",1));
+        long gapNanos = Math.max(leastNanos, crowdedGapNanos);
         long waitNanos = passedNanos + gapNanos - nowNanos;
         boolean isShared = entriesOfTick * gapNanos >= FEWEST_SHARING * Timing.TICK_NANOS;
         if (!isShared || waitNanos <= 0 || writer.unwrittenBytes() >= MOST_BYTES) {

@@ -39,7 +39,7 @@ final class FollowerFinality {
                 batches.add(stored);
                 notices.stored(term, stored.number(), stored.receivers());
             }
-            case Delegated delegated -> {packets.add(delegated); if (dev.vatline.base.Probe.ON) dev.vatline.base.Probe.ev(11,dev.vatline.base.Probe.hash(((dev.vatline.node.peer.PeerMessage.LinkPacket) dev.vatline.node.peer.PeerMessage.decode(dev.vatline.node.peer.Releases.Addressed.decode(delegated.packet()).link())).packet()),0);}
+            case Delegated delegated -> packets.add(delegated);
         }
         advance();
     }

@@ -107,7 +107,7 @@ final class NewsGate {
         }
 
         private void giveUp() {
-            isOverdue = true; dev.vatline.base.Probe.ev(47,0,0);
+            isOverdue = true;
             overdue++;
             open();
         }

@@ -13,6 +13,7 @@ import dev.vatline.node.metadata.Layout;
 import dev.vatline.node.metadata.Origin;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.FileHandles;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
@@ -42,8 +43,16 @@ public final class ConfigFile {
     private static final long LONGEST_SYNC_GAP_MILLIS = 20;
 
     private static final int MAX_BYTES = 4 << 20;
+    /** An idle WebSocket takes 16 KiB. The port resets connections once they have half of the handles, so it keeps some for those that it refuses. */
+    private static final int USUAL_WEB_CONNECTIONS = Math.clamp(
+            Math.min(
+                    Runtime.getRuntime().maxMemory() / (48 << 10),
+                    FileHandles.LIMIT / 2 - Math.min(FileHandles.LIMIT / 8, 1024)),
+            1,
+            Integer.MAX_VALUE);
+
     private static final int MAX_THREADS = 256;
- private static final int CORES_FOR_FOLLOWERS = 4;
+    private static final int CORES_FOR_FOLLOWERS = 4;
 
     private ConfigFile() {}
 
@@ -59,7 +68,8 @@ public final class ConfigFile {
                 "listen",
                 "region",
                 "threads",
- "separate_followers",                "programs",
+                "separate_followers",
+                "programs",
                 "allow_trusted",
                 "hold_posts",
                 "conditions",
@@ -101,9 +111,11 @@ public final class ConfigFile {
                 listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, kernels), 1, MAX_THREADS),
-                // Takes about 4 ms off a busy hop between regions, for up to a third more processor time. Off on small machines, which
-                // have no such time to spare. Turn it on after a change to `spread`. See journal/loops-for-followers.md.
-                top.flag("separate_followers", Boolean.getBoolean("probe.sep")),
+                // Takes about 4 ms off a busy hop between regions, for up to a third more processor time. Off on small
+                // machines, which
+                // have no such time to spare. Turn it on after a change to `spread`. See
+                // journal/loops-for-followers.md.
+                top.flag("separate_followers", founding.layout().spansRegions() && cores >= CORES_FOR_FOLLOWERS),
                 // Lets `deploy --trusted` run code that the isolation checks refuse. It gains no speed. Off, since any
                 // administrator could then read this node's keys and files. Turn it on only for your own code that
                 // cannot pass those checks. See journal/trusted-programs.md.
@@ -166,7 +178,7 @@ public final class ConfigFile {
                 listen,
                 isSecure ? new NodeConfig.Identity(files.readableFile("certificate"), files.readableFile("key")) : null,
                 web.number("threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 1, MAX_THREADS),
-                web.number("max_connections", 10_000, 1, Integer.MAX_VALUE),
+                web.number("max_connections", USUAL_WEB_CONNECTIONS, 1, Integer.MAX_VALUE),
                 web.millis("idle_timeout", 75_000, 1000));
     }
 

@@ -33,7 +33,7 @@ final class Riders {
         if (patienceNanos <= 0) {
             carrierNanos = nowNanos;
             hasCarried = true;
-        } else if (dev.vatline.base.Probe.get("hold",0)>0 || hasCarried && nowNanos - carrierNanos <= RECENT_PATIENCES * patienceNanos) {
+        } else if (hasCarried && nowNanos - carrierNanos <= RECENT_PATIENCES * patienceNanos) {
             waiting.add(packet);
             leaveBy(nowNanos, patienceNanos);
             return;

@@ -80,51 +80,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     public final void send(byte[] packet) {
         if (!closing) {
             writer.add(packet);
-            NettyLoop from = lender;
-            if (from != null && from.isCurrentThread()) {
-                from.atEndOfRound(this::requestWrite);
-            } else {
-                requestWrite();
-            }
+            requestWrite();
         }
     }
-    private volatile boolean movable;
-    private volatile @Nullable NettyLoop lender;
-    private static final class Io { static final NettyLoop LOOP = NettyLoop.start("vatline-sockets"); }
-
-    @Override
-    public final void markMovable() {
-        movable = true;
-    }
-
-    private record Handing(NettyLoop owner, Listener inner, boolean urgent) implements Listener {
-        @Override
-        public void received(Connection connection, byte[] packet) {
-            owner.hand(() -> inner.received(connection, packet), urgent);
-        }
-
-        @Override
-        public void closed(Connection connection, String reason) {
-            owner.hand(() -> inner.closed(connection, reason), true);
-        }
-    }
-
-    private void moveForTrial() {
-        if (!movable || suspended || closing || intake != null || !loop.isCurrentThread()) {
-            return;
-        }
-        if (listener instanceof Handing(NettyLoop owner, Listener inner, boolean _)) {
-            if (dev.vatline.base.Probe.get("io",0)==0) {
-                lender = null;
-                move(owner, () -> {owner.drain(); return inner;});
-            }
-        } else if (dev.vatline.base.Probe.get("io",0)==1 && listener != null) {
-            Handing handing = new Handing(loop, listener, urgent);
-            lender = loop;
-            move(Io.LOOP, () -> handing);
-        }
-    }
-
 
     @Override
     public final void greet(Function<@Nullable String, byte[]> hello) {
@@ -252,7 +210,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     }
 
     private void resume(Supplier<Listener> newListener, boolean channelIsGone) {
-        if (false) return; listener = newListener.get();
+        listener = newListener.get();
         inactive |= channelIsGone;
         suspended = false;
         writeDue.set(false);
@@ -467,7 +425,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
             deliver();
             if (!suspended && !closing && listener != null && reader.isInPacket()) {
                 listener.receiving(NettyConnection.this);
-            } moveForTrial();
+            }
         }
 
         @Override

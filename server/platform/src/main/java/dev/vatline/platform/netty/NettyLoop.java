@@ -118,8 +118,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return steadyNanos() - rounds.idleNanos();
     }
 
-void hand(Runnable t, boolean urgent) { rounds.inbox.add(t); if (urgent || !rounds.isNapping) execute(() -> {}); }
- void drain() {rounds.drain();}
     /** As {@link Rounds#wakeFor}. */
     Runnable wakeFor(Channel channel) {
         return rounds.wakeFor(channel);

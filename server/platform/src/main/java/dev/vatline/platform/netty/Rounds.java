@@ -13,8 +13,7 @@ final class Rounds extends SingleThreadIoEventLoop {
 
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
-    private long napNanos; volatile boolean isNapping; final java.util.Queue<Runnable> inbox = new java.util.concurrent.ConcurrentLinkedQueue<>(); void drain() { for (Runnable t = inbox.poll(); t != null; t = inbox.poll()) NettyLoop.runReporting(t); }
- private final boolean[] led = {false};
+    private long napNanos;
     private long idleNanos;
     private long dozeEndNanos = ticker().nanoTime();
 
@@ -30,7 +29,7 @@ final class Rounds extends SingleThreadIoEventLoop {
     }
 
     void doze(long nanos, long napNanos) {
-        this.napNanos = napNanos; led[0]=true;
+        this.napNanos = napNanos;
         dozeEndNanos = ticker().nanoTime() + nanos;
     }
 
@@ -44,7 +43,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         long nowNanos = ticker().nanoTime();
         long nanos = Math.min(dozeEndNanos - nowNanos, napNanos);
         if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
-            isNapping = true; urgent().await(nowNanos + nanos); isNapping = false;
+            urgent().await(nowNanos + nanos);
         }
         int handled = super.runIo();
         idleNanos += ticker().nanoTime() - nowNanos;
@@ -53,7 +52,7 @@ final class Rounds extends SingleThreadIoEventLoop {
 
     @Override
     protected void reportActiveIoTime(long nanos) {
-        idleNanos -= nanos; if (led[0]) { long t=System.nanoTime(); dev.vatline.base.Probe.slow(nanos); idleNanos -= System.nanoTime()-t; } if (led[0] && nanos>2000) dev.vatline.base.Probe.ev(14,nanos,0);
+        idleNanos -= nanos;
     }
 
     @Override
@@ -81,18 +80,16 @@ final class Rounds extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || !inbox.isEmpty() || !writes.isEmpty();
+        return super.hasTasks() || !writes.isEmpty();
     }
 
     /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
         long nowNanos = ticker().nanoTime();
-drain();
         for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
             timer.run();
         }
-long t1=ticker().nanoTime(); if (led[0] && t1-nowNanos>5000) dev.vatline.base.Probe.ev(16,t1-nowNanos,0);
         // Packets whose commit was just heard of would otherwise wait for the next batch's turns and its seal.
         write();
         for (int left = pendingTasks(); left > 0; left--) {
@@ -103,7 +100,7 @@ long t1=ticker().nanoTime(); if (led[0] && t1-nowNanos>5000) dev.vatline.base.Pr
             NettyLoop.runReporting(task);
         }
         write();
-        afterRunningAllTasks(); if (led[0]) dev.vatline.base.Probe.slow(ticker().nanoTime()-nowNanos); if (led[0]) dev.vatline.base.Probe.ev(17,ticker().nanoTime()-nowNanos,0);
+        afterRunningAllTasks();
         return true;
     }
 
@@ -119,8 +116,8 @@ long t1=ticker().nanoTime(); if (led[0] && t1-nowNanos>5000) dev.vatline.base.Pr
     }
 
     private void write() {
-int n=writes.size(); long t0=System.nanoTime();        for (int left = writes.size(); left > 0; left--) {
+        for (int left = writes.size(); left > 0; left--) {
             NettyLoop.runReporting(writes.remove());
-        } if(led[0] && n>0) dev.vatline.base.Probe.ev(15,System.nanoTime()-t0,n);
+        }
     }
 }

@@ -16,7 +16,7 @@ record Itinerary(Plan plan, ChainBench.Shape shape, int home) {
     /** The one that a chain's call follows. Steps count from zero. */
     int link(long id, int step) {
         long random = Mix.of(id, step);
-        return switch (dev.vatline.base.Probe.ON && (id & 1024) == 0 ? ChainBench.Shape.NEAR : shape) {
+        return switch (shape) {
             case FAR -> plan.linkInto(away(step % 2 == 0 ? 2 : 1), random);
             case NEAR -> plan.linkInto(away(1), random);
             case MIXED -> plan.freeLink(random);

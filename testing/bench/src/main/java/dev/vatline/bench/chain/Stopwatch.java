@@ -141,7 +141,7 @@ final class Stopwatch {
     private CompletableFuture<Void> callAgain(Station end, int expected, ChainLog.@Nullable Entry entry) {
         long endedNanos = System.nanoTime();
         if (entry != null) {
-            entry.ended(endedNanos); dev.vatline.base.Probe.ev(30,entry.startNanos(),entry.nanosOverFloor()*2+(endedNanos-entry.startNanos()-entry.nanosOverFloor()>200_000_000?1:0));
+            entry.ended(endedNanos);
         }
         return inTime(client.future(end.number())).thenAccept(number -> {
             if (number != expected) {
