@@ -109,7 +109,7 @@ final class MembershipChanger {
         Optional<FollowerProgress> absentee = absentee(members);
         if (desired.isRetiring() || isDiskStalled()) {
             handOver(possibleLeaders().min(fittestFirst()));
-        } else if (members.needsAll()) {
+        } else if (members.needsAll() || members.isGrowing()) {
             change(leader::separateVotes);
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
@@ -292,13 +292,15 @@ final class MembershipChanger {
                 .findFirst();
         boolean hasTooMany = voters > desired.members().size();
         boolean isReplacing = hasTooMany && members.isReplacing() && isUnwanted(members.replaced());
-        Optional<Integer> ready = members.learners().stream()
+        boolean grows = wantsFixed && voters == Members.VOTES_BEFORE_GROWTH;
+        List<Integer> ready = members.learners().stream()
                 .filter(learner -> !isReplacing && isSteady(learner))
-                .findFirst();
+                .limit(Members.GROWTH)
+                .toList();
         Optional<FollowerProgress> leaver = followers(members.voters())
                 .filter(voter -> isReplacing ? voter.member() == members.replaced() : isUnwanted(voter.member()))
                 .max(Comparator.comparingLong(FollowerProgress::silentTicks))
-                .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && mayDropVoter(members)))
+                .filter(voter -> hasTooMany || (voter.isSilent() && !ready.isEmpty() && mayDropVoter(members)))
                 .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0))
                 .filter(voter -> keepsTwoRegions(voter, members));
         if (unwanted.isPresent()) {
@@ -307,8 +309,10 @@ final class MembershipChanger {
             change(() -> leader.addLearner(newcomer.get()));
         } else if (leaver.isPresent()) {
             change(() -> leader.remove(leaver.get().member()));
-        } else if (ready.isPresent()) {
-            change(() -> leader.promote(ready.get(), replacedBy(ready.get(), members)));
+        } else if (grows && ready.size() == Members.GROWTH) {
+            change(() -> leader.grow(ready));
+        } else if (!grows && !ready.isEmpty()) {
+            change(() -> leader.promote(ready.getFirst(), replacedBy(ready.getFirst(), members)));
         } else if (hasTooMany && isUnwanted(self)) {
             // Nobody is promoted until a replaced voter has left, so that one cannot wait for a successor that is
             // wanted.

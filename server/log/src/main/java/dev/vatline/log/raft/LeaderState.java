@@ -123,6 +123,12 @@ public final class LeaderState {
         changeOrSeparate(member, log.members().withVoter(log.lastIndex() + 1, member, inPlaceOf));
     }
 
+    /** Gives two learners their votes at once. The next change must be {@link #separateVotes}. */
+    public void grow(List<Integer> learners) {
+        require(log.members().learners().containsAll(learners), "only learners can be promoted");
+        change(log.members().grownBy(log.lastIndex() + 1, learners));
+    }
+
     public void separateVotes() {
         change(log.members().withSeparateVotes(log.lastIndex() + 1));
     }
@@ -275,13 +281,16 @@ public final class LeaderState {
      */
     private void changeOrSeparate(int member, Members next) {
         Members members = log.members();
-        boolean mustSeparate =
-                members.isBesideSharedVote(member) && !next.voters().equals(members.voters());
+        boolean mustSeparate = members.isGrowing()
+                || (members.isBesideSharedVote(member) && !next.voters().equals(members.voters()));
         change(mustSeparate ? members.withSeparateVotes(next.index()) : next);
     }
 
     private void change(Members members) {
         require(mayChangeMembers(), "the last change of members, or this term's first entry, has not committed");
+        require(
+                !log.members().isGrowing() || members.equals(log.members().withSeparateVotes(members.index())),
+                "a growing group must first lift that mark");
         append(members);
         refreshFollowers();
     }

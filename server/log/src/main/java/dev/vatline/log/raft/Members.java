@@ -15,15 +15,30 @@ import java.util.stream.Stream;
  *     needs both. So a majority is one of the old voters and also of the new, and the others can do without the two.
  * @param isFixed whether there are six votes, and will be until an entry without this mark has committed. Any two majorities then
  *     share two voters, so one of those may have forgotten. See journal/six-replicas.md.
+ * @param isGrowing whether three voters have just become five. A majority must then be one of the first three as well. One at a time
+ *     they would pass through four votes, which cannot outlive a region that has two.
  */
-public record Members(long index, List<Integer> voters, List<Integer> learners, int replaced, boolean isFixed) {
+public record Members(
+        long index, List<Integer> voters, List<Integer> learners, int replaced, boolean isFixed, boolean isGrowing) {
     /** How many votes a fixed group has. */
     public static final int FIXED_VOTES = 6;
 
+    /** How many votes a growing group had, and how many it gains. */
+    public static final int VOTES_BEFORE_GROWTH = 3;
+
+    public static final int GROWTH = 2;
+
     public Members {
+        if (isGrowing && !hasGrown(voters, replaced)) {
+            throw new IllegalArgumentException("a growing group has five votes, and not " + voters);
+        }
         if (isFixed && !keepsFixedVotes(voters, replaced)) {
             throw new IllegalArgumentException("a fixed group has %d votes, and not %s".formatted(FIXED_VOTES, voters));
         }
+    }
+
+    public Members(long index, List<Integer> voters, List<Integer> learners, int replaced, boolean isFixed) {
+        this(index, voters, learners, replaced, isFixed, false);
     }
 
     public Members(long index, List<Integer> voters, List<Integer> learners) {
@@ -49,9 +64,13 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
 
     public static Members decode(Decoder in) {
         long index = LogPosition.decodeIndex(in);
-        List<Integer> first = in.list(Decoder::count);
-        boolean isFixed = first.isEmpty();
-        List<Integer> voters = isFixed ? in.list(Decoder::count) : first;
+        List<Integer> voters = in.list(Decoder::count);
+        int marks = 0;
+        for (; voters.isEmpty() && marks < 2; marks++) {
+            voters = in.list(Decoder::count);
+        }
+        boolean isFixed = marks == 1;
+        boolean isGrowing = marks == 2;
         List<Integer> others = in.list(Decoder::count);
         if (voters.isEmpty()) {
             throw new MalformedException("a group needs a voter");
@@ -60,14 +79,19 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
         if (isFixed && !keepsFixedVotes(voters, replaced)) {
             throw new MalformedException("a fixed group needs " + FIXED_VOTES + " votes");
         }
-        return new Members(index, voters, except(others, replaced), replaced, isFixed);
+        if (isGrowing && !hasGrown(voters, replaced)) {
+            throw new MalformedException("a growing group needs five votes");
+        }
+        return new Members(index, voters, except(others, replaced), replaced, isFixed, isGrowing);
     }
 
-    /** A voter that is being replaced is listed again, after the learners. A fixed group begins with an empty list, which 0.5.0 refuses. */
+    /** A voter that is being replaced is listed again, after the learners. A fixed group begins with an empty list and a growing one with two, which 0.5.0 refuses. */
     public Encoder encode(Encoder out) {
         out.number(index);
         if (isFixed) {
             out.number(0);
+        } else if (isGrowing) {
+            out.number(0).number(0);
         }
         return out.list(voters, (member, to) -> to.number(member))
                 .list(isReplacing() ? plus(learners, replaced) : learners, (member, to) -> to.number(member));
@@ -90,7 +114,7 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
 
     /** How many voters are a majority, whichever they are. */
     public int majority() {
-        return voters.size() / 2 + 1;
+        return voters.size() / 2 + (isGrowing ? 2 : 1);
     }
 
     /** Whether the voters that pass a test have most of the votes. */
@@ -100,7 +124,15 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
 
     /** The highest index that most votes have reached. It allocates nothing, since each commit calls it. */
     long majorityIndex(IntToLongFunction reached) {
-        int votes = voters.size() - (isReplacing() ? 1 : 0);
+        long index = majorityIndexOfFirst(voters.size() - (isReplacing() ? 1 : 0), reached);
+        return needsOldMajority() ? Math.min(index, majorityIndexOfFirst(VOTES_BEFORE_GROWTH, reached)) : index;
+    }
+
+    private boolean needsOldMajority() {
+        return isGrowing;
+    }
+
+    private long majorityIndexOfFirst(int votes, IntToLongFunction reached) {
         long best = 0;
         for (int i = 0; i < votes; i++) {
             long candidate = reachedByVote(i, reached);
@@ -131,6 +163,18 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
         return new Members(newIndex, plus(voters, member), except(learners, member), inPlaceOf, isFixed);
     }
 
+    Members grownBy(long newIndex, List<Integer> newcomers) {
+        return new Members(
+                newIndex,
+                Stream.concat(voters.stream(), newcomers.stream()).toList(),
+                learners.stream()
+                        .filter(learner -> !newcomers.contains(learner))
+                        .toList(),
+                replaced,
+                isFixed,
+                true);
+    }
+
     /** Whether a member's gaining or losing a vote would leave two that share one. */
     boolean isBesideSharedVote(int member) {
         return isReplacing() && member != replaced && member != voters.getLast();
@@ -146,6 +190,10 @@ public record Members(long index, List<Integer> voters, List<Integer> learners, 
 
     private static boolean keepsFixedVotes(List<Integer> voters, int replaced) {
         return voters.size() - (replaced == Raft.NOBODY ? 0 : 1) == FIXED_VOTES;
+    }
+
+    private static boolean hasGrown(List<Integer> voters, int replaced) {
+        return voters.size() == VOTES_BEFORE_GROWTH + GROWTH && replaced == Raft.NOBODY;
     }
 
     private long reachedByVote(int vote, IntToLongFunction reached) {

@@ -63,6 +63,11 @@ final class SixReplicasStormTest {
     }
 
     @Test
+    void growthWithoutTheOldMajorityWouldBeFound() throws ReflectiveOperationException {
+        assertThat(firstSymptom(always("raft.Members", "needsOldMajority", 0))).containsAnyOf(LOSSES);
+    }
+
+    @Test
     void aSecondVoteForOneMemberWouldBeFound() throws ReflectiveOperationException {
         ClassDesc raft = ClassDesc.of(Raft.class.getName());
         ClassDesc disk = ClassDesc.of(Persistence.class.getName());

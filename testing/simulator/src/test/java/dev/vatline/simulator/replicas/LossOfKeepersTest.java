@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map of six, on the first two nodes of each region, loses many of them at once. Kernels have three replicas. */
 class LossOfKeepersTest {
@@ -90,24 +89,9 @@ class LossOfKeepersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 400, 600, 700, 800, 900, 1000, 1200, 1600})
-    void aRegionThatIsLostWhileTheMapGrowsCostsAtMostAnOverride(int millis) {
+    @ValueSource(ints = {0, 400, 500, 600, 700, 800, 900, 1000, 1100, 1200, 1400, 1600})
+    void aRegionThatIsLostWhileTheMapGrowsDoesNotStopIt(int millis) {
         loseTheEastAsTheMapGrows(millis);
-
-        if (operator.health().lead(ClusterMetadata.KEEPERS) == null) {
-            assertThat(override(OverrideConsent.TO_LOSS)).isEqualTo(new AdminReply.Done());
-            world.run(A_WHILE);
-        }
-
-        assertThatTheMapGoesOn();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a group grows one vote at a time, and one of three regions has two of four",
-            withExceptions = AssertionError.class)
-    void aRegionThatIsLostWhileTheMapHasFourVotesNeedsNoOperator() {
-        loseTheEastAsTheMapGrows(800);
 
         assertThatTheMapGoesOn();
     }
