@@ -21,4 +21,6 @@ Nothing but time depends on the nodes' agreeing. A candidate of 0.5.0 goes by nu
 
 In `DeputiesTest`, each surviving region takes exactly half, and no node more than its share, with three or six replicas and one or two kernels a node.
 
+`SixInThreeRegionsTest` now gives its log the line that a node would, and asserts what it did.
+
 **What is left.** With one kernel a node, half the survivors must lead two. A kernel's loop is its number modulo the node's threads, so those two may share a loop beside an idle core.

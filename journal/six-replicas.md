@@ -25,7 +25,7 @@ It also showed that an old disk counts as a fault until it has caught up, and an
 | A voter grants one vote in a term, even to the same node. | Two processes of one node both win. | `Raft.answerVote`, for every count. A candidate of 0.5.0 also asks once a term, so only a duplicated packet is refused. |
 | A packet leaves only after four copies. | Its batch can be lost after others have seen it. | `release/Route` |
 
-**The mark is in the log,** since a moving group of three can briefly have six voters, and a node's map may be old. Six founders begin with it. A group that grows passes through four and five votes under the strict gate, and
+**The mark is in the log,** since a moving group of three can briefly have six voters, and a node's map may be old. Six founders begin with it. A group that grows passes through five and six votes under the strict gate, and
 then commits the mark as a change of its own. The mark's form is one that 0.5.0 refuses, and only version 6 or a configuration that 0.5.0 refuses can ask for six.
 
 The first design let a marked group shrink only by an override. A leader may now also lift the mark, if the map wants fewer replicas. That entry commits on four before any vote goes. So a replica that ever promised anything
@@ -116,8 +116,11 @@ None was a bug of the product.
 | `DiversionsTest` | In a staggered restart of 90 nodes, each dials 35 times with six keepers, and the limit is 30. | It says `mapOfThree()`. The extra dials are a cost of six. |
 | `SpreadTest` | Going around a cut took 3,260 ms, and the limit is 3,000. With either map it takes 1,460 or 3,260 ms, depending on when the cut comes. | It says `mapOfThree()`, and passes only for its moment. |
 
-**Growth has a weak moment.** A group grows one vote at a time, and with four votes one of three regions has two. Losing that region in those 0.3 s stops the map, and the override cannot rule out a loss.
-Every order of single changes passes through four, so it is a [known issue](../docs/known-issues.md).
+**Growth had a weak moment.** A group grew one vote at a time, and with four votes one of three regions has two. Losing that region in those 0.3 s stops the map, and the override cannot rule out a loss.
+Every order of single changes passes through four, and so does any that shares votes. So two learners now get their votes in one entry, under which a majority is three of the five and also two of the first three.
+The next entry only lifts that mark. A group that has just one learner ready stays at three. `SixStorm` loses commits without the old majority, and `LossOfKeepersTest` now allows no override at any moment of growth.
+
+Seed 5037597 of those storms found an older gap. A group that had grown was called healthy up to a tick before its votes were fixed, and two losses and a power cut just then stopped it. Its followers now count as behind until the mark has committed.
 
 **A wrong answer, [since ended](doubted-lists.md).** It is no case for the failure model, since it is silent and a neighbour could refuse to guess. If the map loses commits while a kernel that ran ahead is destroyed, nobody is left who knows which batches it took back, and a neighbour keeps one.
 That is so with three keepers too. The neighbour's disk and the map look just as they would if the batch had committed, when it must be kept.

@@ -23,6 +23,7 @@ class SixInThreeRegionsTest {
         group.dealToRegions(3);
         group.machines.forEach(Machine::start);
         group.machines.forEach(machine -> machine.replica.wishes().setPreferredLeader(0));
+        group.machines.forEach(machine -> machine.replica.wishes().setSuccession(List.of(0, 3, 1)));
         group.awaitHealth();
         write();
     }

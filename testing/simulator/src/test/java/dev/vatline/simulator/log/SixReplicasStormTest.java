@@ -53,6 +53,11 @@ final class SixReplicasStormTest {
     }
 
     @Test
+    void aGroupThatHasGrownIsNotCalledHealthyBeforeItsVotesAreFixed() {
+        assertThat(new Symptom().apply(5_037_597)).isEmpty();
+    }
+
+    @Test
     void aSilentVoterThatLosesItsVoteWouldBeFound() throws ReflectiveOperationException {
         assertThat(firstSymptom(always("MembershipChanger", "mayDropVoter", 1))).contains("a fixed group has 6 votes");
     }
