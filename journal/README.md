@@ -85,6 +85,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Regions](regions.md) | Letting a commit travel with its packets, previews and loss |
 | [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |
 | [Dealing out leaders](dealing-out-leaders.md) | Who leads a spread kernel when its region is lost, with no word from the map |
+| [Faults when safe](faults-when-safe.md) | What each fault costs under `spread`, and how a distant leader's silence is noticed |
 | [Doubted lists](doubted-lists.md) | Why a map that has lost commits does not answer for a lost kernel's last batches |
 | [Running ahead and the map](running-ahead-and-the-map.md) | Why a kernel that ran ahead must wait for the map, and why that is off by default |
 | [Making running ahead pay](running-ahead-that-pays.md) | What it gains and costs, and when it stops |

@@ -9,11 +9,13 @@ import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,14 +77,53 @@ class DeputiesTest {
         world.await(world.operator("west").ask(new AdminRequest.Amend(new MetadataChange.Drain(drained))));
         for (int glance = 0; glance < 200; glance++) {
             world.run(Duration.ofMillis(50));
-            world.nodes().stream()
-                    .filter(node -> node.isUp()
-                            && node.replicas().stream()
-                                    .anyMatch(replica -> replica.group() == kernel && replica.isServing()))
-                    .forEach(node -> leaders.add(node.name()));
+            servers(world, kernel).forEach(node -> leaders.add(node.name()));
         }
 
         assertThat(leaders).hasSizeGreaterThan(1).allMatch(node -> node.startsWith("west"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3", "6"})
+    void aSilentLeaderIsReplacedOnItsNeighboursWord(int replicas) {
+        World world = start(replicas, 1);
+        int kernel = NODES + 1;
+        Traffic traffic = new Traffic(world);
+        SimulatedNode silent = world.leaderOf(kernel);
+
+        silent.pause();
+
+        assertThat(world.runUntil(
+                        () -> servers(world, kernel).anyMatch(node -> !node.equals(silent)), Duration.ofMillis(1100)))
+                .isTrue();
+        silent.resume();
+        traffic.finish();
+    }
+
+    @Test
+    void aLeaderThatIsOnlyOutOfItsFollowersReachForAMomentIsKept() {
+        World world = start(3, 1);
+        Traffic traffic = new Traffic(world);
+        List<Integer> terms = terms(world);
+
+        List<Cut> cuts = Stream.of("east-1", "south-1")
+                .map(follower -> world.network()
+                        .freeze(
+                                world.node("west-1").host(),
+                                world.node(follower).host()))
+                .toList();
+        world.run(Duration.ofMillis(700));
+        cuts.forEach(Cut::mend);
+        traffic.finish();
+
+        assertThat(terms(world)).isEqualTo(terms);
+    }
+
+    private static Stream<SimulatedNode> servers(World world, int kernel) {
+        return world.nodes().stream()
+                .filter(node -> node.isUp()
+                        && node.replicas().stream()
+                                .anyMatch(replica -> replica.group() == kernel && replica.isServing()));
     }
 
     private static World start(int replicas, int kernels) {

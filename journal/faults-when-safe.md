@@ -1,0 +1,50 @@
+# Faults under the safe configuration
+
+**The problem.** `bench fault` met its aims under `region`. Under `spread` with running ahead, most faults had never been timed.
+
+These are simulated, with no processor time and no keys: 12 nodes, 40 ten-hop chains a second between regions, and 40 short ones within one. Each figure is one seed's worst chain, in milliseconds later than the usual p99.
+The victim leads a kernel in another region than the caller's. They are from before starting over was made cheaper. No quiet machine was free for `bench fault`, so none of this is confirmed on real processes.
+
+| Fault | Three replicas | Six | Aim |
+|---|---|---|---|
+| A leader is killed | 586, 573, 671 | **949, 788, 824** | 750 |
+| It goes silent | **2,050, 1,576, 1,972** | **1,675, 1,675, 1,799** | 750 |
+| The same, with lookouts | **1,499, 930** | **949, 1,074** | 750 |
+| Its disk takes 300 ms to sync | 604, 451, 501 | 555, 454, 513 | 750 |
+| Three nodes restart in turn | **783**, 693, 710 | **1,037, 977, 1,000** | 750 |
+| A region is destroyed | 1,677, 1,586, 1,686 | 1,847, **2,392, 2,246** | 2,000 |
+| A leader and its neighbour are destroyed | | 1,752, **2,158, 2,779** | 2,000 |
+| The same, with lookouts | | 1,605, **2,160** | 2,000 |
+| The usual median, and then with one machine down | 482, and 530 to 565 | 506, and 682 to 706 | Equal |
+
+## Where a silent leader's two seconds went
+
+| Until, in ms | |
+|---|---|
+| 990 | Raft's own timeout. The [quick check](noticing-silence.md) asked only nodes of the follower's region. |
+| 1,190 | The poll and the vote |
+| 1,310 | The new leader's first commit |
+| 1,390 | It tells the map what it took back, and serves. |
+| 1,670 | Its region's other kernels hear that a batch is dead, and win new terms. |
+| 1,830 | They tell the map too, and serve. |
+| 2,050 | Links send again, and the chain takes its remaining hops. |
+
+## Lookouts
+
+| Option | Verdict |
+|---|---|
+| Ping the leader across regions | Rejected on paper. A lost packet is silence for 280 ms, so at 1% loss a large cluster would depose a sound leader every few seconds. |
+| With six replicas, believe the neighbour's poll | It does nothing for three. |
+| **Ask the next node in the leader's region to check it** | Chosen. That check crosses no region, so a lost packet between regions can only delay the verdict. |
+
+A follower asks only when a packet is overdue, and acts only if it has still heard nothing. An election needs most followers to do so. The lookout waits as long as it would for its own leader, which grows with the stalls that it has seen.
+It costs each node about three more idle connections. If the lookout is lost too, as with a region, Raft's timeout remains.
+
+The price is that a first stall of between about 0.4 and 1 s now costs an election. How often starved machines stall so long was not measured.
+
+## What stands in the way
+
+After the verdict, a failover crosses regions about ten times: twice each for the poll, the vote and the map, and three times for the first commit. A region that ran a dead batch then does most of that again.
+So 750 ms needs fewer rounds, and no timer is left to shorten. The map could be told during the first commit, and a region could start over without new terms.
+
+With six replicas and a machine down, a hop that had used it must fetch its fourth copy from the third region. That is 40 ms more, and no route avoids it until the replica is rebuilt.
