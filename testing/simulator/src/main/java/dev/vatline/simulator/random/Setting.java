@@ -252,7 +252,7 @@ public record Setting(
 
     /** This run, with a program beside its own that is upgraded in stages, unless its checker could not judge it. */
     public Setting withVersions() {
-        return withEvents().equals(this) ? this : withChore(Chore.UPGRADE);
+        return withEvents().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.UPGRADE);
     }
 
     /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */
