@@ -35,11 +35,15 @@ class CrowdsTest {
     }
 
     @Test
-    void aCrowdWakesItsVatsNoFasterThanTheyRun() {
-        armCrowd(6000, 0);
+    void aCrowdWakesItsVatsNoFasterThanTheyRunThoughTheirTurnsCostFarMoreThanRinging() {
+        long dueMillis = armCrowd(3000, 0);
+        script.on("due", play -> {
+            done++;
+            IntStream.range(0, 100).forEach(later -> setTimer(play, "later", dueMillis + 100_000 + later));
+        });
         script.rig.machines.get(1).crawl();
 
-        script.rig.clock.runUntil("many had fired", () -> done > 2000);
+        script.rig.clock.runUntil("many had fired", () -> done > 400);
 
         assertThat(script.kernel(1).census().heldFrames()).as("unread mail").isLessThan(400);
     }

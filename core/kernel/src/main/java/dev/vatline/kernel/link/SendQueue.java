@@ -84,7 +84,7 @@ final class SendQueue {
     private int runs;
     private long countedSinceMillis;
 
-    /** What each flow would have had, with equal shares, of all that has left since the counting began. */
+    /** What each flow would have had, with equal shares, of all that has left in turn since the counting began. What was borrowed earns no more. */
     private long shareCost;
 
     private boolean mustWait;
@@ -162,7 +162,7 @@ final class SendQueue {
         if (!mustWait) {
             return SHARED;
         }
-        boolean isLight = addedByFlow.getOrDefault(envelope.flow(), 0L) <= mostLightCost();
+        boolean isLight = isLight(envelope.flow());
         long flow = isLight ? hotTargets.targetOf(envelope) : envelope.flow();
         if (isLight && flow == Names.NONE) {
             return SHARED;
@@ -242,7 +242,7 @@ final class SendQueue {
         Run run = queue.runs.element();
         Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
         advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
-        shareCost += chunk.cost() / countedFlows();
+        shareCost += isInTurn ? chunk.cost() / countedFlows() : 0;
         if (turns != null && isInTurn) {
             int shares = id == MERGED ? Math.max(1, lastMerged.size()) : 1;
             turns.served(Math.ceilDiv(chunk.cost(), shares), !named.runs.isEmpty());
@@ -292,6 +292,11 @@ final class SendQueue {
     private boolean hasUnsent(long flow, long sequence) {
         Queue queue = own.getOrDefault(flow, own.get(MERGED));
         return queue != null && firstSequence(queue) <= sequence;
+    }
+
+    /** A flow that overtook its own queue would wait at the gate, with all that it sent from then on. */
+    private boolean isLight(long flow) {
+        return addedByFlow.getOrDefault(flow, 0L) <= mostLightCost() && (own.isEmpty() || waitingCost(flow) == 0);
     }
 
     /** A link with a backlog stands still between grants. A steady flow that adds little beside the others' backlogs stays light meanwhile. */

@@ -98,6 +98,30 @@ class SendQueueTest {
     }
 
     @Test
+    void aFlowWhoseBacklogIsNearlyGoneDoesNotOvertakeTheRest() {
+        seal(Collections.nCopies(1_000, 0L));
+        LongStream.range(0, 990).forEach(_ -> take(queue.next(), true));
+
+        seal(List.of(0L));
+
+        assertThat(queue.hasShared()).isFalse();
+        LongStream.rangeClosed(991, 1_001)
+                .forEach(sequence -> assertThat(take(queue.next(), true)).isEqualTo(sequence));
+    }
+
+    @Test
+    void flowsThatBorrowOnALinkThatStandsStillDoNotStayLight() {
+        for (int batch = 0; batch < 20; batch++) {
+            seal(LongStream.range(0, 200).mapToObj(frame -> frame / 20).toList());
+            while (queue.hasShared()) {
+                take(SendQueue.SHARED, false);
+            }
+        }
+
+        assertThat(queue.cost()).isGreaterThan(3_000 * bundle(1).costFrom(0));
+    }
+
+    @Test
     @ExpectedToFail(value = "a merged flow stays so while it has a frame there", withExceptions = AssertionError.class)
     void aSteadyFlowLeavesTheMergedQueueOnceItsLinkMovesAgain() {
         seal(LongStream.range(0, 5_000).mapToObj(frame -> frame % HEAVY_FLOWS).toList());
