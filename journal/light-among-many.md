@@ -24,6 +24,26 @@ A neighbour with 200 calls a second adds 100 KB a second, and a payer's share wa
 
 The rule for stored runs answers the earlier worry that thousands of modest payers would use them up.
 
+Real runs on busy cores still showed waits, and were too noisy to say why. So bare kernels ran that load in simulated time: the called kernel did 30 or 60 steps in a millisecond, and stood still for 200 or 100 ms in every 1.5 s.
+That pause is the least possible p99. The model found two more causes.
+
+| Found | Change |
+|---|---|
+| Bytes that light flows borrowed counted toward everyone's share. So payers stayed light until the link was overdrawn, and it then stood still for all. | Only what leaves in turn counts. |
+| A flow with under 16 KiB left in its own queue was light again, and overtook that. Its new frames waited at the gate, and so did all behind them. That slowed the called kernel, which lengthened the backlog. | A flow is light only when its own queue is empty. |
+
+| In 4.5 s: the neighbour's p99 in ms; thousands of calls done; of frames parked | Before this page | All but the last change | All |
+|---|---|---|---|
+| 50 payers, 30 steps, pauses of 200 ms | 1,504; 102; 0 | 196; 103; 0 | 196; 103; 0 |
+| 50 payers, 60 steps, pauses of 200 ms | 2,661; 86; 21 | 193; 158; 11 | 193; 172; 0 |
+| 100 payers, 60 steps, pauses of 100 ms | Nine in ten of its calls had not come; 60; 19 | 1,905; 59; 19 | 93; 250; 0 |
+| 200 payers, 60 steps, pauses of 100 ms | 3,473; 141; 13 | 1,059; 50; 19 | 330; 250; 0 |
+
+The p99 is of the calls that had come by the end, which flatters the first two columns. The model charges a frame that leaves the gate as 16 steps, far more than its real cost, so it overstates the gain in calls.
+In longer runs of the first two loads, the first three changes took the p99 from 1,502 and 2,769 ms to 536 and 710, and the rule for borrowed bytes to 192.
+
+With 200 payers the backlog on the link still grows, since each keeps the slowest pace.
+
 **Not built: a way out of the merged queue.** A flow that left would overtake its own frames, and those would wait at the gate. That is harmless for one neighbour. But a payer that is paced adds 115 KB a second, as
 much as the neighbour, so no rate tells them apart, and the gate would fill. A pause of over 640 ms therefore still traps a steady sender, which is a known issue.
 
@@ -33,18 +53,33 @@ The neighbour's session waited for two to four rounds of the agenda: 100 to 210 
 
 | Found | Change |
 |---|---|
-| A slice costs at least 31 µs. So 400 slices a second are more than an equal share among 50 flows, let alone 500. | A flow is let off an eighth of all the work that is done, and can save up two quanta of that. |
+| A slice costs at least 31 µs. So 400 slices a second are more than an equal share among 50 flows, let alone 500. | A flow that wakes is let off an eighth of all the work that was done since it last did, and can save up two quanta of that. |
 | A flow was expected to repeat its largest slice for a second. One wait made the neighbour's slices as large as the crowd's, which made it wait again. | A light flow is expected to cost its average. A heavy one keeps the old rule. |
-| After a pause it had over 16 calls, and its second slice went behind all others: 11,964 tasks, beside a crowd of timers. | A light flow is also let off between two slices. |
-| That crowd had woken 11,414 vats. A vat that reads the time leaves the agenda until that is confirmed, and all come back together. | With 256 tasks waiting, the crowd has one slice for every 32 other tasks. |
+| After a pause it had over 16 calls, and its second slice went behind all others: 11,964 tasks, beside a crowd of timers. | A light flow can also spend its savings between two slices. |
+
+That crowd had woken 11,414 vats. Probably that is because a vat that reads the time leaves the agenda until that is confirmed, and all come back together.
 
 | Wrong guess | What happened |
 |---|---|
 | The let-off can follow the clock. | A kernel that gets a tenth of its time would give most of it to one vat that spins. On a simulated slow machine the crowd's own task took every step. |
 | It need not be saved up. | One slice that the operating system interrupted cost a whole quantum, and the neighbour then waited for 432 tasks. |
-| A crowd may always ring one alarm. | A task that small is always next, so the agenda still grew. |
+| A flow with a backlog can earn too. | Over eight such flows then owe nothing, and a new vat waits for several rounds of them, where it used to go first. |
+| A crowd needs a bound on the agenda's length. | It was built, and no test needed it. Woken vats already go first, and those that wait for the time are not on the agenda. |
 
-A light flow that never rests now gets 56% of the processor beside one heavy flow, where it got half.
+The session then waited for no task at all in most seconds of `overload`, and never for more than 252. **The price:** beside dozens of vats that keep waking each other for tiny turns, a new vat waits for up to seven rounds of those.
+
+## Two hogs that had looked worse
+
+Earlier runs on busy cores had `hog timers` and `hog crowd` three times as slow as in 0.5.0. These pairs ran at the same time on the same busy cores, before the last two changes to links and the last to the let-off.
+
+| Pair, ms | 0.5.0 | This |
+|---|---|---|
+| `crowd`: bystanders' p99, twice | 372, 574 | 313, 905 |
+| `timers`: how far their p99 rose | 25 | 92 |
+| `timers`: the neighbour's worst timer | 2,160 | 245 |
+
+Three runs of 0.5.0 on a quiet machine had 565, 204 and 253 for `crowd`. So its spread is as large as any difference, and the factor of three was noise. A smaller loss is not ruled out.
+The worst timer had been 0.9 to 1.1 s in five runs shortly before, and 0.6 to 0.8 s in 0.5.0. It fell with the let-off between slices, or with other work of that day, and the cause was not isolated.
 
 The finer guess also showed that a task's counted effort could depend on the cache. An evicted hint made the gate scan its rows, and a row that had been scanned was not counted when it came back. It now always is.
 

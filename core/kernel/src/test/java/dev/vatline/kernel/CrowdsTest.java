@@ -35,20 +35,6 @@ class CrowdsTest {
     }
 
     @Test
-    void aCrowdWakesItsVatsNoFasterThanTheyRunThoughTheirTurnsCostFarMoreThanRinging() {
-        long dueMillis = armCrowd(3000, 0);
-        script.on("due", play -> {
-            done++;
-            IntStream.range(0, 100).forEach(later -> setTimer(play, "later", dueMillis + 100_000 + later));
-        });
-        script.rig.machines.get(1).crawl();
-
-        script.rig.clock.runUntil("many had fired", () -> done > 400);
-
-        assertThat(script.kernel(1).census().heldFrames()).as("unread mail").isLessThan(400);
-    }
-
-    @Test
     void aCrowdThatIsSpreadOverManyInstantsDoesNotAllWakeAtOnce() {
         armCrowd(12_000, 100);
         script.rig.machines.get(1).crawl();

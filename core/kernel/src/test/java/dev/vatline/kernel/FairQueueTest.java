@@ -143,18 +143,28 @@ class FairQueueTest {
     }
 
     @Test
-    void aLightFlowThatNeverRestsLeavesAHeavyOneNearlyHalfOfTheProcessor() {
-        LongStream.of(0, 1).forEach(processor::wake);
-        long[] pieces = {QUANTUM_BYTES / 10, 2 * QUANTUM_BYTES};
-        double[] got = new double[2];
+    void aNewFlowPassesManyLightOnesThatNeverRest() {
+        LongStream.rangeClosed(1, 50).forEach(processor::wake);
+        LongStream.range(0, 5_000).forEach(_ -> work(QUANTUM_BYTES / 5, true));
 
-        for (int piece = 0; piece < 10_000; piece++) {
-            int flow = (int) processor.take(true);
-            processor.worked(0, pieces[flow], true);
-            got[flow] += (double) pieces[flow];
+        processor.wake(0);
+
+        assertThat(work(QUANTUM_BYTES / 5, false)).isZero();
+    }
+
+    @Test
+    void aNewFlowWaitsOnlyAFewRoundsOfTinyOnesThatKeepWaking() {
+        LongStream.rangeClosed(1, 50).forEach(processor::wake);
+        LongStream.range(0, 5_000).forEach(_ -> processor.wake(work(0, false)));
+        processor.wake(0);
+
+        int pieces = 0;
+        for (long flow = work(0, false); flow != 0; flow = work(0, false)) {
+            processor.wake(flow);
+            pieces++;
         }
 
-        assertThat(got[1] / (got[0] + got[1])).isBetween(0.42, 0.5);
+        assertThat(pieces).isLessThan(8 * 50);
     }
 
     @Test

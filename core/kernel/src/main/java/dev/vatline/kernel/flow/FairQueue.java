@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A piece's cost is known only afterwards. A flow is <em>heavy</em> if a recent one cost a quantum or more, and is expected to do
  * that again. The caller can have heavy flows wait while the others go on. A light flow is expected to cost its average.
  *
- * <p>Among hundreds of flows, an equal share of the processor is less than a few small calls need. So a flow that wakes, or whose pieces
- * are light, is let off a little of its charges. See journal/light-among-many.md.
+ * <p>Among hundreds of flows, an equal share of the processor is less than a few small calls need. So a flow that often runs out
+ * of work is let off a little of its charges. See journal/light-among-many.md.
  */
 public final class FairQueue<F extends FairQueue.Flow> {
     public static final long NONE = -1;
@@ -35,7 +35,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
     /** The level rises by at least this fraction of each flow's share, so that a stream of new flows starves no other. */
     private static final int SLOWEST_RISE = 4;
 
-    /** A flow is let off one part in this many of what all flows use of the processor. */
+    /** A flow that wakes can be let off one part in this many of all work since it last did. A backlog earns nothing. */
     private static final int FREE_PARTS = 8;
 
     /** It can save that up, to pay for a slice that a pause of the process has made long. */
@@ -50,7 +50,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
         private long charged;
         private long expected;
         private long expectedMillis;
-        private long letOffAt;
+        private long wokenAt;
         private long free;
         private long lastNanos;
         private long arrival;
@@ -126,6 +126,8 @@ public final class FairQueue<F extends FairQueue.Flow> {
         Flow flow = woken;
         if (!flow.isActive) {
             flow.isActive = true;
+            flow.free = Math.min(flow.free + (worked - flow.wokenAt) / FREE_PARTS, MOST_FREE_QUANTA * quantum);
+            flow.wokenAt = worked;
             letOff(flow);
             flow.charged = Math.max(flow.charged, level);
             enqueue(woken);
@@ -171,13 +173,12 @@ public final class FairQueue<F extends FairQueue.Flow> {
         return weight >= quantum ? cost : 0;
     }
 
+    /** The level rises by each flow's share of that, or many flows that kept waking would hold up larger pieces. */
     private void letOff(Flow flow) {
-        long earned = (worked - flow.letOffAt) / FREE_PARTS;
-        long free = Math.min(flow.free + earned, MOST_FREE_QUANTA * quantum);
-        long used = Math.clamp(flow.charged - level, 0, free);
+        long used = Math.clamp(flow.charged - level, 0, flow.free);
         flow.charged -= used;
-        flow.free = free - used;
-        flow.letOffAt = worked;
+        flow.free -= used;
+        level += used / (light.size() + heavy.size() + 1);
     }
 
     private void charge(long cost, long weight, boolean hasMore) {

@@ -2,7 +2,6 @@ package dev.vatline.kernel.host;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Pressure;
-import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Slice;
@@ -15,11 +14,8 @@ public final class Ringing {
     /** Alarms that are this late are a backlog, as after an outage. */
     private static final long OVERDUE_MILLIS = 250;
 
-    /** A backlog or a crowd keeps about this many vats waiting for their turns. */
+    /** A backlog keeps about this many vats waiting for their turns. */
     private static final int WAITING_TASKS = 256;
-
-    /** While more wait, the crowd has a slice after so many other tasks, or busy vats could starve it. */
-    private static final int TASKS_PER_CROWD_SLICE = 2 * Costs.SLICE_STEPS;
 
     private final Store store;
     private final RunQueue agenda;
@@ -31,7 +27,6 @@ public final class Ringing {
     private long owedAlarms;
 
     private long tasksSinceStep;
-    private long tasksSinceCrowd;
     private boolean hasCrowdTask;
 
     public Ringing(Store store, RunQueue agenda, Alarms alarms, Scheduler scheduler) {
@@ -49,9 +44,6 @@ public final class Ringing {
     /** Follows each task of the agenda. */
     public void noteTask() {
         tasksSinceStep++;
-        if (++tasksSinceCrowd == TASKS_PER_CROWD_SLICE) {
-            scheduleCrowd();
-        }
     }
 
     /**
@@ -80,18 +72,15 @@ public final class Ringing {
         for (int rung = 0; !slice.isOver(rung) && alarms.isCrowdDue(); rung++) {
             ring(alarms.takeFromCrowd(), pressure);
         }
-        tasksSinceCrowd = 0;
         hasCrowdTask = false;
         scheduleCrowd();
     }
 
     private boolean isCrowdReady() {
-        return !hasCrowdTask
-                && alarms.isCrowdDue()
-                && (agenda.size() < WAITING_TASKS || tasksSinceCrowd >= TASKS_PER_CROWD_SLICE);
+        return !hasCrowdTask && alarms.isCrowdDue();
     }
 
-    /** The crowd rings as one flow. */
+    /** The crowd rings as one flow. The vats that it has woken go before its next slice, so few of them wait at once. */
     private void scheduleCrowd() {
         if (isCrowdReady()) {
             hasCrowdTask = true;

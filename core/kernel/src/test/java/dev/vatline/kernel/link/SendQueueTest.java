@@ -17,6 +17,7 @@ class SendQueueTest {
 
     private final SendQueue queue = new SendQueue(64 << 10);
     private final List<Long> flows = new ArrayList<>();
+    private long flyingCost;
 
     @Test
     void heavyFlowsThatTakeTurnsFrameByFrameNeitherDelayALightOneNorOvertakeThemselves() {
@@ -111,6 +112,7 @@ class SendQueueTest {
 
     @Test
     void flowsThatBorrowOnALinkThatStandsStillDoNotStayLight() {
+        flyingCost = 1 << 20;
         for (int batch = 0; batch < 20; batch++) {
             seal(LongStream.range(0, 200).mapToObj(frame -> frame / 20).toList());
             while (queue.hasShared()) {
@@ -148,7 +150,7 @@ class SendQueueTest {
             envelopes.add(new Envelope(1, Position.of(0, 1L + flows.size() + envelopes.size()), Fence.NONE, flow));
             envelopes.getLast().fill(new Frame.Stranded(1));
         }
-        queue.expect(envelopes, 0, 0, 0);
+        queue.expect(envelopes, flyingCost, 0, 0);
         for (Envelope envelope : envelopes) {
             flows.add(envelope.flow());
             queue.add(queue.queueOf(envelope, HeavyRuns.Room.AMPLE), bundle(flows.size()));
