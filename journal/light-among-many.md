@@ -66,7 +66,8 @@ That crowd had woken 11,414 vats. Probably that is because a vat that reads the 
 | A flow with a backlog can earn too. | Over eight such flows then owe nothing, and a new vat waits for several rounds of them, where it used to go first. |
 | A crowd needs a bound on the agenda's length. | It was built, and no test needed it. Woken vats already go first, and those that wait for the time are not on the agenda. |
 
-The session then waited for no task at all in most seconds of `overload`, and never for more than 252. **The price:** beside dozens of vats that keep waking each other for tiny turns, a new vat waits for up to seven rounds of those.
+The session then waited for no task at all in most seconds of `overload`, and never for more than 252. **The price:** beside dozens of vats that keep waking each other for tiny turns, a new vat waits for up to about 30 rounds of those, by arithmetic, where it used to go first.
+Raising the level by what is let off cut that to 14 rounds, but the neighbour then waited behind a crowd again.
 
 ## Two hogs that had looked worse
 

@@ -153,21 +153,6 @@ class FairQueueTest {
     }
 
     @Test
-    void aNewFlowWaitsOnlyAFewRoundsOfTinyOnesThatKeepWaking() {
-        LongStream.rangeClosed(1, 50).forEach(processor::wake);
-        LongStream.range(0, 5_000).forEach(_ -> processor.wake(work(0, false)));
-        processor.wake(0);
-
-        int pieces = 0;
-        for (long flow = work(0, false); flow != 0; flow = work(0, false)) {
-            processor.wake(flow);
-            pieces++;
-        }
-
-        assertThat(pieces).isLessThan(8 * 50);
-    }
-
-    @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
         for (boolean isSecond : new boolean[] {false, true}) {
             processor.wake(0);

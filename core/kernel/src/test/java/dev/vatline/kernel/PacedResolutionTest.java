@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Ann first learns a promise's outcome from the last call in her paced queue, just as a call comes through that promise. */
+/** Ann is paced, and has a step for a promise through which a call comes. */
 class PacedResolutionTest {
+    /** She first learns the outcome from the last call in her paced queue, just as that call comes. */
     private static final class Scene {
         final Script script = new Script(Settings.DEFAULT.with(new Caps(10_000, 1_000_000, 1_000_000, 10_000, 100)));
         final long ann = script.vat("ann", 1);
@@ -47,6 +50,36 @@ class PacedResolutionTest {
             local.tell(annForLocal, "carry", promise);
             script.rig.machines.get(1).crawl();
         }
+    }
+
+    @Test
+    void aStepGoesBeforeAPacedCallThoughItsPromiseSettlesBetweenTwoPacedTurns() {
+        Script script = new Script(Settings.DEFAULT.with(new Caps(10_000, 1_000_000, 1_000_000, 10_000, 100)));
+        long ann = script.vat("ann", 1);
+        long bob = script.vat("bob", 2);
+        Act.MakePromise dam = script.client.makePromise();
+        Act.MakePromise made = script.client.makePromise();
+        script.on("flood", play -> play.act(new Act.Send(play.argument(0), padded("m", 20_000), Names.NONE)));
+        script.on("follow", play -> play.await(play.argument(0), value("forward", play.argument(0))));
+        script.on("forward", play -> play.tell(play.argument(0), "call"));
+        script.client.ask(bob, "follow", made.promise());
+        script.client.ask(ann, "flood", dam.promise());
+        script.client.ask(ann, "flood", dam.promise());
+        script.client.tell(ann, "wait", made.promise());
+        script.rig.clock.runFor(100);
+        List<byte[]> withheld = script.rig.network.capture(0, 1);
+        Machine machine = script.rig.machines.get(1);
+        script.on("wait", play -> {
+            play.await(play.argument(0), value("step"));
+            script.rig.clock.after(
+                    0, () -> withheld.forEach(packet -> machine.use(kernel -> kernel.receive(0, packet))));
+        });
+        machine.crawl();
+
+        script.client.resolve(made, ann);
+        script.rig.clock.runFor(10_000);
+
+        assertThat(script.seen).containsExactly("step", "call");
     }
 
     @Test

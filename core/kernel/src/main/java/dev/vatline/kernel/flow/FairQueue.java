@@ -173,12 +173,10 @@ public final class FairQueue<F extends FairQueue.Flow> {
         return weight >= quantum ? cost : 0;
     }
 
-    /** The level rises by each flow's share of that, or many flows that kept waking would hold up larger pieces. */
     private void letOff(Flow flow) {
         long used = Math.clamp(flow.charged - level, 0, flow.free);
         flow.charged -= used;
         flow.free -= used;
-        level += used / (light.size() + heavy.size() + 1);
     }
 
     private void charge(long cost, long weight, boolean hasMore) {

@@ -35,6 +35,17 @@ public record Shortening(
         }
     }
 
+    /** Whether a step still waits for one of the promises that a call has come through. */
+    public boolean hasWaitersVia(long vat, Call call) {
+        for (long name : call.via()) {
+            Entry entry = Names.isPromise(name) ? clists.peek(vat, name) : null;
+            if (entry != null && !entry.isUnresolved() && !entry.waiters().isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * Settles a promise that a client has made and resolved in one request. The client treats it and the object as one
      * reference from then on, so its next request must not find them apart.
