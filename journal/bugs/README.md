@@ -16,6 +16,7 @@ Each page says how a bug showed, what caused it, how it was fixed, what that cos
 - [A call between two healthy regions can wait for one that is cut off](waits-for-a-region-that-is-cut-off.md)
 - [A call from before the raise got a new id after a restore](call-from-before-the-raise-changed-its-id.md)
 - [A call overtook a parked step on a promise that had broken for one holder](a-call-overtook-a-step-on-a-broken-promise.md)
+- [A paced call overtook a step on its promise](a-paced-call-overtook-a-step.md)
 - [A call overtook a request that was sent early](call-overtook-an-early-request.md)
 - [A call overtook earlier ones on a promise that `abandon` had broken](promise-broken-for-one-holder.md)
 - [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
