@@ -69,6 +69,18 @@ That crowd had woken 11,414 vats. Probably that is because a vat that reads the 
 The session then waited for no task at all in most seconds of `overload`, and never for more than 252. **The price:** beside dozens of vats that keep waking each other for tiny turns, a new vat waits for up to about 30 rounds of those, by arithmetic, where it used to go first.
 Raising the level by what is let off cut that to 14 rounds, but the neighbour then waited behind a crowd again.
 
+## What is still missed
+
+No aim was timed on a quiet machine after these changes. A million timers ran once, on cores that had five times their load: all fired once, and none early, in 87 s, with a neighbour's p99 of 1.9 s.
+That load had not been able to run at its default size, since one session cannot hold a million references.
+
+| In the way | The measurement |
+|---|---|
+| The start of `account`, in which 10,000 payers wake at once | The neighbour's longest waits, of 230 to 560 ms on busy cores, came in the first two seconds. |
+| Three commits on a call's path | Each took up to 25 to 40 ms in every second of `account` on the 32-core machine, against an aim of 100 for all. |
+| A woken vat that reads the time takes two tasks and a held turn | `timers` ran two steps for each timer, and fetched about three rows. |
+| Answers that wait in inboxes become rows | Goodput was 83 to 86% on that machine, before the changes to links. |
+
 ## Two hogs that had looked worse
 
 Earlier runs on busy cores had `hog timers` and `hog crowd` three times as slow as in 0.5.0. These pairs ran at the same time on the same busy cores, before the last two changes to links and the last to the let-off.
