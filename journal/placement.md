@@ -131,4 +131,8 @@ The model has 30 nodes, each with one spread kernel at 0.15 of a core. One node 
 
 The busiest loop was as busy in each. Forbidding every count's move of a working group left a doubled cluster's old nodes with too many followers, and gained 1.67 times where 1.7 is asked.
 
+On 495 machines those rules still made 250 moves in three minutes. Many took a follower from a loop at 28% against a mean of 23%, and 65 were for the counts. At that size noise always has outliers.
+So while any node rests, a follower leaves for under 1.5 times the mean only if its loop is half full, and no working group is copied for the counts. That was not run on real machines.
+Applied at all times, the first rule left a doubled cluster of 1,200 nodes uneven.
+
 The map's leader keeps the rests in memory, so a new one tries each starved machine once more. Reading stolen time from the system would not help, since an idle guest has little stolen.

@@ -125,7 +125,9 @@ public final class Balancer {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != ClusterMetadata.KEEPERS;
         boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
-        boolean mayCopy = table.load(source) >= LEAST_LOAD_FOR_A_COPY
+        // Where machines are being starved, small differences are noise.
+        double leastLoad = isPressing || !table.hasRestingNodes() ? LEAST_LOAD_FOR_A_COPY : StepPrice.BUSY_SHARE;
+        boolean mayCopy = table.load(source) >= leastLoad
                 && copiesByRegion.getOrDefault(regionOf(from), 0) * NODES_PER_COPY
                         < table.regionOf(from).size()
                 && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));

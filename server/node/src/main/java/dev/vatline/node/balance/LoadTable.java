@@ -124,7 +124,8 @@ public final class LoadTable {
 
     /**
      * Whether a group may move to even the counts. If it has work, the move must serve the {@link Balancer}'s own end, and take it
-     * from a loop that is over full to one that does not become so. Then neither undoes the other's moves. Only that one copies a working leader.
+     * from a loop that is over full to one that does not become so. Then neither undoes the other's moves. Only that one
+     * copies a working leader, or any working group while nodes rest.
      */
     public boolean allows(Shift shift) {
         int group = shift.seat().kernel();
@@ -134,9 +135,14 @@ public final class LoadTable {
                 && !isAvoided(shift.to())
                 && room.allows(shift)
                 && (work(group) < LEAST_WORK
-                        || (!(shift.copies() && shift.kind() == ListedMove.Kind.LEADER)
+                        || (!(shift.copies() && (shift.kind() == ListedMove.Kind.LEADER || hasRestingNodes()))
                                 && sureLoad(slot(shift.from(), group)) > full
                                 && loadAfter(gainer, shift) <= full));
+    }
+
+    /** Whether slow nodes are being kept empty, which leaves the counts uneven on purpose. */
+    boolean hasRestingNodes() {
+        return !resting.nodes().isEmpty();
     }
 
     /** The busiest first. */

@@ -11,7 +11,7 @@ final class StepPrice {
     private static final double MACHINES_DIFFER_BY = 2;
 
     /** A kernel whose own work takes this share of a loop is fully busy, since sockets and followers take the rest. */
-    private static final double BUSY_SHARE = 0.5;
+    static final double BUSY_SHARE = 0.5;
 
     private final double micros;
 

@@ -191,6 +191,19 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void noWorkingFollowerIsCopiedForTheCountsOrASmallExcessWhileSlowNodesAreRelieved() {
+        ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 1), 40, 1);
+        cluster.work = _ -> 0.14;
+        cluster.run(60);
+        List.of(2, 12, 22, 32).forEach(node -> cluster.stalledPercent.put(node, 60));
+
+        assertThat(cluster.run(240))
+                .isNotEmpty()
+                .noneMatch(decision -> decision.reason().contains("share"))
+                .hasSizeLessThan(4 * 5);
+    }
+
+    @Test
     void aSmallRegionMakesOneCopyAtATime() {
         ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 2), 10, 1);
         cluster.work = _ -> 0.1;
