@@ -38,6 +38,23 @@ Otherwise a turn costs one more test of a field.
 **Bounds.** A message waits three times at most, so it runs seven times at most. A vat scouts 2 to 128 calls: twice as many after a scouting that found rows, and half as many
 after one that did not, as when each call's key depends on the call before. No scout starts after 2 ms.
 
+## Figures
+
+These are three alternate runs of 0.5.0 and f793b6f9, so they include that release's other changes. Sixteen vats had 1.5 GB of rows in one kernel, and got 512 calls at once, each for one row
+at random. Three nodes and the load had eleven cores, and shared their disk with two other benchmarks. *Cold* means that the files were dropped from the system's cache ten times a second.
+`bench sizes --only cold` has the same load.
+
+| | 0.5.0 | f793b6f9 | Aim |
+|---|---|---|---|
+| Cold calls a second | 3,462, 3,973, 3,904 | 13,449, 10,492, 13,869 | Ten times 0.5.0's |
+| A neighbour's p99 meanwhile, ms | 16, 14, 13 | 21, 20, 44 | 30 |
+| Cached calls a second | 20,798, 25,940, 24,516 | 30,943, 20,498, 31,472 | |
+| A neighbour's p99 meanwhile, ms | 19, 17, 19 | 31, 32, 34 | |
+
+The gain is 3.4 times, and the aim is missed. This disk gave one thread 8,500 reads a second, so 0.5.0 was nearly three times as fast as in the first study, and ten times that is more than the cached rate. Cold calls are
+now at about half the cached rate, and a sixth of what the disk gives 32 threads. The likely cause is the loop, which runs each call twice and asks RocksDB three times for its row. That was not profiled.
+The ratio of cached reads at 4 GB and at 40 GB to those at 400 MB has not been measured.
+
 ## Checks
 
 A fifth of the simulator's seeds, and 500 seeds of bare kernels with crashes, moves, parked turns and scarce memory, get random answers from the fetcher.
@@ -47,5 +64,6 @@ The oracle's programs complain when a row is not what they put there.
 
 - A turn's fourth and later rows, if each is found through the one before.
 - The kernel's own rows: a vat's row, its object's export and fields, and a name at its shard. The first two are read as a packet is taken, where nothing can wait without holding up a link.
+- On a machine that is short of processor time, reads seem slow when they are only interrupted, so turns wait and run again for no gain.
 - Hosts' and services' turns, which keep state in memory.
 - Steps are not scouted ahead, so a vat with many ready steps makes one read at a time.

@@ -24,6 +24,25 @@ Only the last was built.
 | Stopping | All that were ready | Until a seal's budget is spent. The others go on running. |
 | Hints | To every peer for every vat, which is three million frames a second among 600 kernels | None while moves times peers is over 8,192. A holder then takes one detour. |
 
+## Figures
+
+These are three alternate runs of 0.5.0 and f793b6f9. Three nodes had about eleven cores, and shared their disk with two other benchmarks. `bench sizes --only retire` has the first load, with traffic.
+
+| | 0.5.0 | f793b6f9 | Aim |
+|---|---|---|---|
+| A kernel of 80,000 idle vats is retired: vats a second, over the first 14 s | 69, 66, 65 | 1,724, 1,504, 2,086 | 5,000 |
+| A neighbour's p99 meanwhile, ms | 26, 36, 38 | 40, 53, 54 | |
+| `bench move --size 192 --moves 1`: MiB a second | 10.7, 11.4, 10.7 | 14.5, 14.2, 16.8 | 100 |
+| Its pause, ms | 138, 124, 126 | **189, 167, 278** | 100 |
+| Its median call before the move, ms | 34, 37, 46 | **61, 54, 47** | |
+
+**Small vats** go 26 times as fast, and miss the aim. The source's loop is the limit. In a profile of an earlier build on a busy machine, the moves' own work at each seal was 43% of it, of which a quarter was
+scans of the store, and the host's turns were 33%. A move still takes about eight of those turns, and most names' shard is the source. So the next step is a batch in the directory alone, which needs
+no change to the kernel's frames.
+
+**A large vat** gained little, and its pause got longer. The same disk took new rows at only 35 to 41 MiB a second, and a move logs each byte at both ends on three replicas. So that setting cannot show the aim.
+The benchmark's calls were also slow before the move began, and more so than in 0.5.0. Neither that nor the longer pause has been explained. A seal may now carry eight pages where it carried one, which is the first thing to try.
+
 ## Checks
 
 `RandomRunsTest` has runs in which all vats move at once, under all weathers. `ManyMovesTest` retires 2,500 vats under calls and crashes. The first
