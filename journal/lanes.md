@@ -136,6 +136,9 @@ A vat's `service` also gives a kindred reference that the vat holds, and a turn 
 
 A call that uses no service pays one test for null, and no byte. A reference to a lane has about 22 more bytes, a call on it about 6, and a lane object one more row.
 
+**Passing the gate in order was not enough.** A random run with a low soft limit had a call overtake three others. An object that sends past its window is slowed by itself, and the rest of its vat goes on, so one lane object waited while its kin ran.
+A service's objects are now not slowed. They call only each other, so a lane's turn and the queue's wait in one inbox, whose length still slows the callers. While a chain of receipts is held up, the calls behind it are no longer slowed, which has not been measured.
+
 ### What is left
 
 **References from before the raise have no kin.** So their calls have no order with those on another reference, and do not break with them. This can be decided, but not by either side alone.

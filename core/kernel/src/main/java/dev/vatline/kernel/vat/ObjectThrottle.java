@@ -15,6 +15,7 @@ import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Surroundings;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +101,12 @@ public final class ObjectThrottle {
         }
     }
 
-    /** Notes what a turn owes. */
+    /**
+     * Notes what a turn owes. A service's objects owe nothing, since one that waited would be overtaken by its kin. They call only
+     * each other, and so wait in one inbox.
+     */
     void charge(Vat vat, Actor actor, boolean isContinuation) {
-        if (actor.debt().isPaid()) {
+        if (actor.debt().isPaid() || vat.program.equals(Surroundings.SERVICE)) {
             return;
         }
         Pace pace = paces.edit(actor.vat(), actor.object());

@@ -354,6 +354,22 @@ class BrokenLanesTest {
     }
 
     @Test
+    void aServiceThatIsPastItsSoftLimitKeepsTheOrderAcrossLookups() {
+        Caps low = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
+        start(plan().settings(Settings.DEFAULT.with(low)), ServicePolicy.DEFAULT);
+        serve();
+        Bank first = client.await(client.lookup(NAME, Bank.class));
+        Bank second = client.await(client.lookup(NAME, Bank.class));
+        List<Integer> numbers = IntStream.range(0, 60).boxed().toList();
+        client.together(() -> numbers.stream()
+                        .map(number -> (number % 20 == 19 ? second : first).pay(number, new byte[500]))
+                        .toList())
+                .forEach(result -> client.await(result, Duration.ofMinutes(10)));
+
+        assertThat(paid).isEqualTo(numbers);
+    }
+
+    @Test
     void aClientsRefusedLaneStaysBrokenWhileOneOfItsResultsIsHeld() {
         start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
         serve();
