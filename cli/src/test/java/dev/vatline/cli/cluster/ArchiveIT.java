@@ -1,11 +1,15 @@
 package dev.vatline.cli.cluster;
 
+import static dev.vatline.bench.load.BundledProgram.EXAMPLES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.cli.archive.Stores;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.examples.settlement.Bank;
+import dev.vatline.examples.settlement.Branch;
 import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/backup.md on real processes: archives among payments and crashes, and restores to three chosen times. */
 class ArchiveIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
     @TempDir
     Path folder;
 
@@ -30,7 +36,7 @@ class ArchiveIT {
     @Timeout(400)
     void aFolderRestoresThreeTimesWithAllTheMoneyAndRefusesWhatIsWrong() throws Exception {
         Launcher vatline = Launcher.packaged(folder);
-        archiveAndRestore(vatline, "saved");
+        archiveAndRestore(vatline, "saved", ClusterPlan.of(BackupIT.BANKS));
 
         assertThat(vatline.run("restore saved --check").output()).contains("needs --at and --key");
         assertThat(vatline.run("restore saved --check --at 19:57 --key ops.key").output())
@@ -61,7 +67,14 @@ class ArchiveIT {
         try (S3Server server = new S3Server(folder.resolve("s3"))) {
             String settings = server.bucketFile();
             PrivateFiles.create(folder.resolve("bucket.toml"), settings);
-            archiveAndRestore(vatline, "bucket.toml");
+            archiveAndRestore(
+                    vatline,
+                    "bucket.toml",
+                    ClusterPlan.of(BackupIT.BANKS)
+                            .regions(ClusterPlan.USUAL_REGIONS)
+                            .replicas(3)
+                            .spread(true)
+                            .runningAhead(true));
 
             ArchiveStore store = Stores.open(folder.resolve("bucket.toml"));
             String cut = store.list("cuts").getFirst();
@@ -80,12 +93,12 @@ class ArchiveIT {
         }
     }
 
-    private void archiveAndRestore(Launcher vatline, String archive) throws Exception {
+    private void archiveAndRestore(Launcher vatline, String archive, ClusterPlan plan) throws Exception {
         vatline.succeed("archive key ops.key ops.pub");
         List<Instant> times;
-        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(BackupIT.BANKS));
+        try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(cluster.clientOptions("eu").named("teller"))) {
-            times = BackupIT.amongPayments(client, () -> follow(vatline, cluster, archive));
+            times = BackupIT.amongPayments(client, () -> follow(vatline, cluster, client, archive));
             vatline.succeed("archive forget" + BackupIT.connecting(cluster) + cluster.tokenFile());
         }
         assertThat(vatline.succeed("archive list " + archive).output())
@@ -98,6 +111,9 @@ class ArchiveIT {
                 vatline.succeed("cluster up");
                 try (LocalCluster local = LocalCluster.open(folder.resolve("cluster"))) {
                     BackupIT.audit(local);
+                    assertThat(marksIn(local))
+                            .as("the marks from before %s", time)
+                            .isEqualTo(times.indexOf(time) + 1);
                 }
             } finally {
                 vatline.run("cluster down");
@@ -105,8 +121,9 @@ class ArchiveIT {
         }
     }
 
-    /** Returns a time after each of three cuts, with a node's crash and restart before the second and the third. */
-    private List<Instant> follow(Launcher vatline, LocalCluster cluster, String archive) throws Exception {
+    /** Returns a time after each of three cuts, each of which follows one more mark. A node is dead at the second and the third. */
+    private List<Instant> follow(Launcher vatline, LocalCluster cluster, Client client, String archive)
+            throws Exception {
         Path output = folder.resolve("follow.txt");
         Process archiver = vatline.command("archive follow " + archive + " --encrypt-to ops.pub --cut-every 1s"
                         + BackupIT.connecting(cluster) + cluster.tokenFile())
@@ -114,20 +131,27 @@ class ArchiveIT {
                 .start();
         try {
             List<Instant> times = new ArrayList<>();
-            for (String victim : List.of("", "eu-2", "eu-3")) {
-                if (!victim.isEmpty()) {
-                    cluster.node(victim).kill();
-                    cluster.node(victim).start();
-                    cluster.awaitHealthy(Duration.ofMinutes(1));
-                }
+            for (int step = 0; step < BackupIT.BANKS; step++) {
+                List<LocalNode> victims =
+                        step == 0 ? List.of() : List.of(cluster.nodes().get(step));
+                victims.forEach(LocalNode::kill);
+                client.await(client.create("mark-" + step, Bank.class, EXAMPLES.blueprint(Branch.class)), PATIENCE);
                 long before = cutsIn(output);
                 BackupIT.await(() -> cutsIn(output) > before + 1 || !archiver.isAlive());
                 assertThat(archiver.isAlive()).as(Files.readString(output)).isTrue();
                 times.add(Instant.now());
+                victims.forEach(LocalNode::start);
+                cluster.awaitHealthy(PATIENCE);
             }
             return times;
         } finally {
             archiver.destroyForcibly().waitFor();
+        }
+    }
+
+    private static int marksIn(LocalCluster cluster) {
+        try (Client client = Client.connect(cluster.clientOptions("eu"))) {
+            return client.await(client.list("mark-", "", 10), PATIENCE).size();
         }
     }
 
