@@ -38,15 +38,41 @@ Under `spread` the wait of a later batch then overlaps its commit.
 
 ## What it costs
 
-One run of `bench chain --spread --run-ahead --keyed` on three nodes and a busy machine made 6,400 calls a second, with a cut every ten seconds. The archive grew to 120 MB in about 45 seconds, which is some 400 bytes a call. Nothing is compressed.
-The archiver used 13 s of processor time beside the nodes' 1.7 cores. One that could not connect used 8 s, so much of that is its start. At that size for a call, the whole peak would be 100 MB a second through one thread, which has not been tried.
-The aims of 5% of the nodes' processor time and 20 ms at p99 have yet to be measured on a quiet machine, and so has the gain of the cheaper cut.
+The aims were 5% of the main job's processor time, and 20 ms at p99. These are three runs each of the [safe configuration](../docs/performance.md#the-safe-configuration) with `far` chains, in turn, on 32 idle cores.
+`archive follow --cut-every 5s` was started against the benchmark's cluster as its vats were linked, and wrote to a folder. That is twelve times as many cuts as by default. No delay was added to the archiver's own connections.
+
+| | No archive | Archive |
+|---|---|---|
+| Cores of each of 15 nodes | 0.755, 0.762, 0.749 | 0.786, 0.771, 0.803 |
+| Cores of the archiver | | 0.31, 0.22, 0.24 |
+| p50, ms | 666, 666, 666 | 676, 673, 691 |
+| p99, ms | 715, 726, 854 | 730, 731, 763 |
+| Stored | | 36 MB a second, or 300 bytes a call |
+
+By the medians, p99 is 5 ms later, the nodes use 4% more, and the archiver adds 2%. **So the nodes are within the aim, and the two together miss it by about one point.** The third run with an archive waited 23 s for its host's processors. The other two come to 7% and 4%,
+so these runs cannot resolve that point. The share of the nodes' 4% that is due to the frequent cuts, each of which asks every node for its status, was not measured.
+
+**The cipher was most of the archiver.** A segment of 8 MiB was encrypted in one call. The JVM uses the AES instructions only in code that it has compiled, and a call every second never gets that far. 75% of the samples were in `GHASH` and `CounterMode`.
+Each object now has its own key, sealed by HPKE, and its bytes go through Tink's stream of 4 KiB pieces. At 7.8 MB a second the archiver went from 0.23 cores to 0.09, in single runs on a busy machine.
+
+What is left has no peak. SHA-256 is a sixth of the archiver's samples, and each byte is copied about ten times between the socket and the store. Nothing is compressed. At these rates the whole peak is 75 MB a second, or 6.5 TB a day, and half a core.
+A million calls a second would need more than the archiver's one thread, and so a chain for each of several groups of kernels.
+
+**A cut,** in the simulator, with a call every 5 ms and the archiver 40 ms from the other regions:
+
+| Placement, and the vat | Usual answer | Worst at a cut | Calls that are over 20 ms late |
+|---|---|---|---|
+| `spread`, in the caller's region | 85 ms | 85 | None |
+| `spread` or `region`, in another region | 82 to 84 | 161 | Those of 60 ms |
+| `region`, in the caller's | 1 | 78 | Those of 60 ms |
+
+So a cut costs at most the archiver's round trip, where it once cost 152 ms. With a cut each minute that meets one answer in a thousand. It would reach p99 only with a cut every six seconds. The wait is that of telling every kernel that all have cut, which only agreed clocks could shorten.
 
 ## How it is checked
 
 - `ArchiveStormTest` restores every cut that was made among payments, all kinds of fault and a failing store, and counts the money. `ArchiverTest` compares an unpacked cut with a backup, byte by byte.
 - Half of the random runs that take a backup take it from an archive, and the oracle judges the turns before the cut with those after the restore. `ArchiveRunsTest` shows that they fail if batches are not replayed, or a cut is stored too soon.
-- `ArchiveIT` restores three times from a folder and three from SeaweedFS, with real processes that are killed meanwhile.
+- `ArchiveIT` restores three times from a folder and three from SeaweedFS, among payments between real processes. Two cuts of each three are made while a node is dead, and the bucket's cluster is spread and runs ahead. Each restore must have all the money, and exactly the vats that were made before its time.
 
 **A wrong guess.** The random runs at first wanted a cut among the faults, and got one in 2 of 16 runs, since some kernel nearly always lacked a leader. They now also restore from a cut after the faults, which builds on the batches of all that time.
 

@@ -13,6 +13,9 @@ The command sets the pace by how often it asks.
 | Each shard calls its own names | No list would cross the cluster, so it would be faster. But a round would have a cursor in every shard, and any lost kernel would lose a part of it. Not built. |
 | **One cursor, moved on request** | Chosen. Two requests that list the same page are told apart by the cursor, and the later does nothing. |
 
+Pages grow with the successes. In a first try, a misspelt method failed in 400 vats before the command had seen one answer.
+On three nodes of a busy machine, a round called 10,000 vats in 11 s. Each page asks every shard for names, so a large cluster allows about 500 vats for each round trip.
+
 Each call has a row until it succeeds, so the command can name those that wait or have failed.
 
 ## Migrating

@@ -45,7 +45,7 @@ import picocli.CommandLine.Parameters;
         },
         exitCodeList = {
             "0:Every vat has answered, and none has failed.",
-            "1:Some call has failed or has no answer yet, or the cluster cannot be reached.",
+            "1:Some call has failed or has no answer yet, no vat matches, or the cluster cannot be reached.",
             "2:The command line is wrong."
         })
 final class EachCommand extends Connected {
@@ -102,7 +102,7 @@ final class EachCommand extends Connected {
         RoundProgress progress = advance(client, round, Integer.parseInt(rate.replace("/s", "")));
         List<Straggler> stragglers = stragglers(client, round);
         print(Map.of("round", progress, "stragglers", stragglers), report(progress, stragglers));
-        if (!progress.isFinished() || progress.failed() > 0) {
+        if (!progress.isFinished() || progress.failed() > 0 || progress.called() == 0) {
             failInTheEnd();
         }
     }
@@ -139,7 +139,9 @@ final class EachCommand extends Connected {
                 break;
             }
             long startNanos = System.nanoTime();
-            RoundProgress next = await(client, client.frontDesk().advanceRound(round, isGivingUp ? 0 : page));
+            // Pages grow with the successes, so that a wrong call is spent on few vats.
+            int count = isGivingUp ? 0 : (int) Math.min(page, tolerance + progress.succeeded());
+            RoundProgress next = await(client, client.frontDesk().advanceRound(round, count));
             movedNanos = next.equals(progress) ? movedNanos : System.nanoTime();
             long calls = next.called() - progress.called();
             progress = next;
@@ -187,7 +189,9 @@ final class EachCommand extends Connected {
         if (stragglers.size() > MOST_SHOWN) {
             lines.add("  and " + (stragglers.size() - MOST_SHOWN) + " more, which --json lists");
         }
-        if (!progress.isFinished()) {
+        if (progress.isFinished() && progress.called() == 0) {
+            lines.add("No vat matched.");
+        } else if (!progress.isFinished()) {
             lines.add("The round has not ended. To go on, repeat this command with --name " + progress.name() + ".");
         }
         return String.join("\n", lines);

@@ -114,6 +114,8 @@ class BadDeploymentIT extends OnThreeNodes {
             assertThat(launcher.run(round + "0").output()).contains("choose a new name");
             assertThat(launcher.run("vats each acct/* credit 5").output()).contains("--name");
             Launcher.Ran failing = launcher.run("vats each acct/* --name wrong --rate 5/s --stop-after 2 credit -1");
+            assertThat(launcher.run("vats each bank/* --name typo credit 5").output())
+                    .contains("No vat matched");
             assertThat(failing.exitCode()).isOne();
             assertThat(failing.output()).contains("acct/0: ", "cannot be negative", "has not ended");
             assertThat(launcher.succeed("vats each * --migrate").output()).contains(ACCOUNTS + " succeeded");
