@@ -39,6 +39,6 @@ The messages gained only optional parts, and 0.5.0 ignores the new row. So the r
 ## How it was checked
 
 `LostListsStormTest` draws the version, whether the batch is lost, whether the turn runs again, whether the map loses commits, and whether the sender dies before or after that.
-The turn must not count twice, and the neighbour may stay shut only if the sender died before the map's loss.
+The turn must not count twice, and the neighbour may stay shut only if the sender died before the map's loss. Without the rule the fourth seed fails, and with it 300 fresh seeds passed.
 
 `RunAheadTest.noTurnCountsTwiceIfItsKernelIsLostWithTheMapsRecord` was expected to fail, and demanded that the neighbour undo the batch, which is the second guess above. It now demands that the neighbour answers nothing, and that `abandon` says why.
