@@ -30,6 +30,13 @@ These are the [harsh simulated machines](stored-causes.md#measured), one seed ea
 The three middle rows took off 2 ms, and not 5. I expected a comparison with the other follower to be best, since machines that are all slow are no reason to stop. But they are a reason to wait: the slowest of ten is later than one's own.
 The last row was an accident. Batches with no entry were timed too, so every follower's best was zero.
 
+On three new seeds of those machines, the finished rule left `far` level with no running ahead:
+
+| | `far` | `near` |
+|---|---|---|
+| No running ahead | 747, 978; 852, 1,194; 802, 1,084 | 1,159, 1,270; 1,246, 1,463; 1,203, 1,342 |
+| With head starts | 809, 986; 802, 951; 803, 951 | 506, 628; 466, 581; 476, 617 |
+
 With 40 kernels in a region and the peak's 420 calls a second on each, one machine in ten stopped for 20% of the time, and pauses of up to 40 ms:
 
 | | `far` | `near` | `mixed` | Cores a node |
@@ -44,6 +51,7 @@ Larger regions had shorter runs, of 27 chains of each shape, so their second fig
 |---|---|---|---|---|
 | 100 | 596, 646 | 194, 249 | 138, 190 | 0.60 |
 | 200 | 611, 659 | 207, 243 | 158, 222 | 0.64 |
+| 200, with no running ahead | 561, 599 | 935, 971 | 379, 650 | 0.46 |
 
 ## On real processes
 
@@ -58,13 +66,13 @@ Fifteen nodes at 1,000 vats each shared 32 cores, with keyed chains. Each cell i
 
 So `far` lost nothing there, and `near` paid up to 46 ms for it.
 
-All these figures timed a batch from its seal. That took a [wait to share a sync](sharing-syncs.md) for lateness, and a test found a gap of 16 ms adding 103 ms to `near`. The real nodes' disk was crowded, so they may have waited so too.
+All figures but those of the three new seeds timed a batch from its seal. That took a [wait to share a sync](sharing-syncs.md) for lateness, and a test found a gap of 16 ms adding 103 ms to `near`. The real nodes' disk was crowded, so they may have waited so too.
 They were not timed again.
 
 ## What stands in the way
 
 - **The aims of 620 ms for `far` and 230 for `near` are missed.** `far` takes as long with no running ahead, so what is left is each hop's wait for a batch and its syncs: 11 ms a hop. A hop within a region takes 10 ms before any head start, most of it for the next batch.
-- **A stall that nobody could foresee** still holds up every hop out of its region, for as long as it lasts. That is why `far` stays 3 to 9% slower on uneven machines. Only [early packets between regions](stored-causes.md#not-built) removed it.
+- **A stall that nobody could foresee** still holds up every hop out of its region, for as long as it lasts. That is why `far` stays 3% slower with 40 kernels in a region, and 9% with 200. Only [early packets between regions](stored-causes.md#not-built) removed it.
 - **A keyed answer's last commit** is still 80 ms. We found no way to shorten it beyond [the one that is known](previewing-references.md#what-still-waits), which was not built.
 
 ## Changed tests

@@ -129,6 +129,36 @@ class RunAheadTest {
         assertThat(timeTenHops(world, client, west)).isLessThan(Duration.ofMillis(100));
     }
 
+    /** Kernel 4's follower there cannot learn that its batch is final, but kernel 5's hears that both its causes are stored. */
+    @Test
+    void fromVersionSixAPacketLeavesTheRegionWithoutWordPassingAlongEveryPath() {
+        Station south = create(client, 8);
+        var _ = timeWayOut(south);
+        Duration usual = timeWayOut(south);
+        var _ = world.network().block(List.of(southernHostOf(3)), List.of(southernHostOf(4)));
+
+        Duration delay = timeWayOut(south).minus(usual);
+
+        assertThat(delay.toMillis() < 10).isEqualTo(clusterVersion() >= Versions.V6);
+    }
+
+    private Duration timeWayOut(Station last) {
+        world.settle();
+        long startNanos = world.nowNanos();
+        Promise<Integer> answer = west.getFirst().visit(List.of(west.get(1), west.get(2), last));
+        var _ = west.getFirst().visit(List.of(west.get(2)));
+        client.await(answer);
+        return Duration.ofNanos(world.nowNanos() - startNanos);
+    }
+
+    private Host southernHostOf(int kernel) {
+        return holdersOf(kernel).stream()
+                .map(SimulatedNode::host)
+                .filter(host -> host.region().equals("south"))
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
     void aShortStallDoesNotStopIt() {
         warm();
