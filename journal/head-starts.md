@@ -73,6 +73,9 @@ They were not timed again.
 
 - **The aims of 620 ms for `far` and 230 for `near` are missed.** `far` takes as long with no running ahead, so what is left is each hop's wait for a batch and its syncs: 11 ms a hop. A hop within a region takes 10 ms before any head start, most of it for the next batch.
 - **A stall that nobody could foresee** still holds up every hop out of its region, for as long as it lasts. That is why `far` stays 3% slower with 40 kernels in a region, and 9% with 200. Only [early packets between regions](stored-causes.md#not-built) removed it.
+- **Wide clusters are short of processor time for packets.** On 495 two-core machines at the peak, `far`'s ten hops took 584 ms more than the wire, and half the kernels said `slow_replica`. The network stack took 40% of each machine.
+- **A handover can lose early batches.** One on that cluster, from a machine that stalled 59% of the time, made all 162 kernels of its region start over, and chains took up to 12 s. A leader sends nothing early while it hands over.
+  But it goes on 500 ms after asking its successor, which may have won by then. That is a guess, which the simulator has not shown.
 - **A keyed answer's last commit** is still 80 ms. We found no way to shorten it beyond [the one that is known](previewing-references.md#what-still-waits), which was not built.
 
 ## Changed tests
