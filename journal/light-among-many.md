@@ -74,6 +74,9 @@ Raising the level by what is let off cut that to 14 rounds, but the neighbour th
 No aim was timed on a quiet machine after these changes. A million timers ran once, on cores that had five times their load: all fired once, and none early, in 87 s, with a neighbour's p99 of 1.9 s.
 That load had not been able to run at its default size, since one session cannot hold a million references.
 
+Single runs of 10 s on busy cores had a neighbour's p99 of 182 ms for `overload`, at a goodput of 83%, and 554 ms for `account`. Another `overload`, beside a soak and tests, had 5.6 s.
+Its capacity was only 16,700 calls a second, so a payer's share was below the neighbour's own 200, and the slowest pace was three times that share. Under `spread`, before the last two changes to links, it had 955 ms.
+
 | In the way | The measurement |
 |---|---|
 | The start of `account`, in which 10,000 payers wake at once | The neighbour's longest waits, of 230 to 560 ms on busy cores, came in the first two seconds. |
