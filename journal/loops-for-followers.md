@@ -69,3 +69,31 @@ A survivor leads a lost region's kernel on the loop that followed it, with no mo
 It triples a node's connections. The balancer still sees only one set, and charges followers to it. **It has not run on separate machines,** where packets cost more and the loops no longer share writes.
 
 `SeparateFollowersTest` has a commit that waits behind other kernels' turns only without it. A third of the random runs under `spread` have it, and a third of `vatline sim ahead`.
+
+## The tail
+
+About twice a minute, some chains took 0.6 to 2 s too long while every stage of a commit was as usual. I suspected the confirming of the time, and then links' windows. The counts ruled out both.
+In each of the eight worst seconds, **one kernel had work waiting for 0.7 to 1.5 s without a break,** and spent 410 to 530 ms a second in turns, where its usual was about 330. All eight came under trial settings, most of them with shorter steps or no gaps.
+**Why that kernel fell behind was not found,** as [before](relieving-the-loop.md#what-is-left).
+
+Two things in the code would make such a spell worse. Both come from reading it.
+
+- A loop with no slack is busy for exactly as long as its batch lasts. So its [batches stretch](stretched-batches.md) by only 2% each, and take half a second to double. Meanwhile each seal writes the backlog as rows.
+- Vats get equal shares, so a backlog gathers at the most popular ones, and that is where chains start.
+
+**A wrong guess.** I took the cause for a slow core, and the cure for stretching a batch in full as soon as its kernel is behind. A trial slowed one loop by 70% for 1.2 s in each spell of four seconds. These are one run's worst chains of each spell.
+
+| A kernel that is behind seals after | Worst chains, ms over the least |
+|---|---|
+| The usual limit, about 11 ms | 379, 249, 268, 241, 223, 213 |
+| Twice that | 294, 211, 223, 307, 217, 237, 1,145 |
+| Four times | 360, 216, 223, 266, 450, 198, 718 |
+
+The cure gains nothing, and was not kept. So slow a core also makes no such tail by itself, and the host was quiet when the long one came. That points to the kernel's own work. The next step is a profile of only those steps that follow 200 ms of backlog.
+
+## What stands in the way
+
+A `near` chain has eleven waits for a seal, and the aim leaves it 70 ms at p99. That needs batches about 4 ms apart and no pause of 20 ms. At 5 ms apart, with loops for followers and Shenandoah, the leader's loop was busy for 83% of the time, a node took 1.5 cores,
+and `near` had 76 and 327. Turns alone take a third of the loop, and a commit 1 ms. So the aims for time and for processor time both need cheaper turns and seals, and no arrangement of threads or writes that was tried gives either. Wide nodes were not worked on.
+
+The trial's code is in `0c5d8971c`.

@@ -111,8 +111,7 @@ public final class ConfigFile {
                 listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, kernels), 1, MAX_THREADS),
-                // Takes about 4 ms off a busy hop between regions, for up to a third more processor time. Off on small
-                // machines, which
+                // Takes 2 to 4 ms off a busy hop, for up to a third more processor time. Off on small machines, which
                 // have no such time to spare. Turn it on after a change to `spread`. See
                 // journal/loops-for-followers.md.
                 top.flag("separate_followers", founding.layout().spansRegions() && cores >= CORES_FOR_FOLLOWERS),
