@@ -13,8 +13,8 @@ One machine carries half the peak, and its nodes share a disk and borrow each ot
 Virtual machines stood in three regions, 80 ms apart by round trip and 3 ms within one. Three more each ran one generator of `bench chain --load peak --keyed --explain --warm-up 40 --seconds 20 --run`,
 with the `--scale` and `--vats-per-node` that make the whole peak. Nodes had `spread`, three replicas and otherwise their defaults. Each column is **one run** of 1,200 chains.
 
-On each machine, [`watch.py`](../testing/machines/watch.py) read the kernel's counts of processor, thread and disk time every two seconds, and collected the node's metrics and every timed chain's spans.
-[`table.py`](../testing/machines/table.py) makes the tables from those records. The clocks were set alike to about a millisecond. A **hop** is the time from one turn's start to the next, less 40 ms if it crosses regions.
+On each machine, `testing/machines/watch.py` read the kernel's counts of processor, thread and disk time every two seconds, and collected the node's metrics and every timed chain's spans.
+`table.py` makes the tables from those records. The clocks were set alike to about a millisecond. A **hop** is the time from one turn's start to the next, less 40 ms if it crosses regions.
 
 The network goes through a tunnel on each machine's own cores, and the hosts take time from some machines for other guests. Clusters differ by up to twice, so only figures from one cluster are compared.
 
