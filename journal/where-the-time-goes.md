@@ -52,3 +52,58 @@ So it was neither the starved machines nor their work, as [I had guessed](thirty
 
 **One loop is too little for these machines.** It ran 70% of the time beside two idle cores. A machine that lost half its time fell 41 s behind. With the balancer on, two leaders shared the one loop of a healthy machine, and fell 26 s behind.
 Two kernels use more cores, but send over twice the packets, and sending then costs as much as computing.
+
+## 495 machines
+
+The full size is 600 two-core machines, but **no more than 500 could be had**. So 495 carried the whole peak, at `--scale 1.212` with 61 vats each and `-Xmx4g`. The build is 91f6ab91, which has stored causes and head starts.
+
+| On 495 two-core machines | The relay | 69739fe7, `far`, running ahead | `far`, running ahead | `far`, without | `near`, running ahead |
+|---|---|---|---|---|---|
+| The limit, ms | | 520 | 520 | 520 | 160 |
+| A chain, typical and slowest 1% | `far` 632, `near` 266 | About 7,500; the worst 18,793 | Not reported | About 970; the worst 3,455 | 1,261, 2,630 |
+| Of that, the ten hops | | | 584, 1,884 | 367, 995 | 958, 2,089 |
+| Of that, in the program | | | 2.2, 11 | 2.3, 7 | 1.7, 10 |
+| A hop | 10 | | 47, 320 | 30, 229 | 90, 361 |
+| **By machine: half, 90%, the last** | | | | | |
+| The mean hop that ends there, ms | | | 57, 92, 633 | 34, 72, 498 | 94, 149, 292 |
+| From a seal until it is final, ms (limit 80) | | | 102, 114, 221 | 93, 102, 147 | 104, 114, 259 |
+| The node computes, % of the machine | | | 19, 22, 37 | 17, 20, 36 | 19, 22, 27 |
+| It is in system calls | | | 9, 10, 14 | 10, 11, 13 | 9, 10, 15 |
+| The network's tunnel and the rest of the system | | | 40, 43, 46 | 40, 43, 47 | 39, 43, 47 |
+| The host takes the core away | | | 13, 34, 68 | 13, 37, 68 | 13, 41, 67 |
+| Idle | | | 19, 24, 35 | 20, 27, 61 | 19, 26, 69 |
+| The disk is busy, % of the time | | | 15, 23, 39 | 17, 26, 49 | 16, 24, 44 |
+| The loop runs, % of the time | | | 42, 46, 54 | 40, 44, 52 | 44, 49, 55 |
+| It waits for a core | | | **43**, 49, 60 | **41**, 48, 56 | **42**, 48, 56 |
+| Packets a second, thousands | | | 4.2, 5.4, 8.4 | 4.1, 5.4, 7.6 | 4.3, 5.7, 12 |
+
+These runs have gaps.
+
+- **Only the `near` run ended with its check of all answers,** and none was wrong. The report of the `far` run that ran ahead was lost with a script, so its figures are from spans, in the 20 calm seconds at the end of its warm-up. The other two were ended while they drained.
+- The relay's machines did not start together, and only 62 finished. So its tail is not known, and its median is of those.
+- The records of three machines were too large to fetch, for the last two columns. They include the most popular account's, so those columns' hops are of the 347 and 691 chains that avoided them.
+
+**The machines were busy, with packets.** A node ran 820 turns a second, for which it made about 150 commits, 360 syncs and 4,200 packets. Sending took half of each machine, and computing a fifth.
+The loop then waited for a core as long as it ran. `near` took 0.53 cores a node, which is 1,000 µs a call against the roofline's 15, and nearly all of that is the cost of batches with five turns. So each machine must be given less to do, in fewer batches.
+
+**The last machines were starved or had more work.** Those that cost the slowest chains most had lost 30% of their time to other guests, or led two or three kernels after others had shed theirs.
+
+**Running ahead no longer collapses, but it gained nothing here.** `far` took an eighth of 0.5.0's time without it, and about a sixth with it. But half the early packets waited for a slow replica, so a hop within a region still cost 90 ms. It stays off by default.
+
+**One handover restarted a region.** A slow machine gave up its lead with no crash, and batches that it had sent early were lost. All 162 other kernels of its region started over, and for 15 s the median was 2 to 3.7 s, and the worst 13.
+
+**The balancer made two moves a second,** most of them for differences such as 28% of a core against a mean of 23.
+
+**Founding hung.** `init` checks the conditions of the raise, which asked each of 495 kernels in turn for two tables, and it had not ended after five minutes. The kernels are now asked side by side. That was tested only in the simulator.
+These clusters were raised by sending the change alone.
+
+### A lost machine, and then a lost region
+
+This was the run without running ahead. Nodes were stopped by a signal, so they went silent.
+
+| Fault | Result |
+|---|---|
+| The leader of one of the most popular accounts | The worst chain took 4.0 s, where calm ones took up to 3.5. |
+| A region's 165 machines, 16 s later | 157 kernels had new leaders within two seconds, and 8 more within three. For one generator, whose chains all ended, the median was 5.1 s for five seconds and 1.6 s after half a minute. The worst took **19 s**, against an aim of about 3. |
+
+The two faults together were a mistake of the test. The first machine's replicas had not been rebuilt, so its kernels had lost two of three, and chains through them timed out until it was woken. Six replicas are meant for that, and were not run.

@@ -3,13 +3,10 @@ package dev.vatline.node.diagnosis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
-import dev.vatline.kernel.examine.Fact;
-import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,27 +32,12 @@ public interface HostRows {
                 .array();
     }
 
-    /** Those of each host that is alive. A kernel that is silent seems to have none, and the probe notes that. */
-    static List<HostRows> ofCluster(Probe probe) {
-        record Running(Probe probe, int host) implements HostRows {
-            @Override
-            public List<byte[]> keys(String table) {
-                Query all = Query.of(rangeOf(host, table)).withValues(0).atMost(Integer.MAX_VALUE);
-                return probe.read(host, all, Fact.Saved.class).stream()
-                        .map(Fact.Saved::key)
-                        .toList();
-            }
-
-            @Override
-            public Optional<Value> row(byte[] key) {
-                byte[] from = stored(host, key);
-                Query one = Query.of(new Range(Space.OBJECT_ROWS, from, Arrays.copyOf(from, from.length + 1)));
-                return Optional.ofNullable(probe.first(host, one.withValues(Integer.MAX_VALUE), Fact.Saved.class))
-                        .map(row -> new Value(row.value().bytes(), row.value().references()));
-            }
-        }
-        return probe.hosts().stream()
-                .<HostRows>map(host -> new Running(probe, host))
-                .toList();
+    /**
+     * Those of each host that is alive. A kernel that is silent seems to have none, and the probe notes that.
+     *
+     * @param readByAll small tables that will be read in every host. They are fetched now, from all hosts side by side.
+     */
+    static List<HostRows> ofCluster(Probe probe, List<String> readByAll) {
+        return RunningHost.all(probe, readByAll);
     }
 }

@@ -269,6 +269,24 @@ public final class Probe {
         return facts;
     }
 
+    /** All facts of each kernel's query, read side by side. A retired kernel's are listed under it, not under its heir. */
+    <T extends Fact> Map<Integer, List<T>> readEach(Map<Integer, Query> queries, Class<T> type) {
+        Map<Integer, List<T>> facts = new HashMap<>();
+        QuestionQueue queue = queue(AT_ONCE);
+        queries.forEach((kernel, query) -> {
+            if (!isSilent(kernel)) {
+                examine(serving(kernel), query, queue, ALL_ROWS, (_, fact) -> {
+                    if (type.isInstance(fact)) {
+                        facts.computeIfAbsent(kernel, _ -> new ArrayList<>()).add(type.cast(fact));
+                    }
+                    return false;
+                });
+            }
+        });
+        queue.run();
+        return facts;
+    }
+
     /** As {@link #read}, but it gives up after {@link #manyRows}. Empty if it has then found nothing. */
     Optional<List<Fact>> search(int kernel, Query query) {
         List<Fact> facts = new ArrayList<>();

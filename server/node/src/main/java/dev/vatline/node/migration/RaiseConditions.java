@@ -31,7 +31,7 @@ public final class RaiseConditions {
         this.probe = probe;
         if (clusterVersion < Versions.V6) {
             ProgramsCheck programs = new ProgramsCheck();
-            HostRows.ofCluster(probe).forEach(host -> programs.check(new StoredPrograms(host)));
+            HostRows.ofCluster(probe, StoredPrograms.LISTS).forEach(host -> programs.check(new StoredPrograms(host)));
             concerns.addAll(programs.concerns());
             unclearNames.addAll(programs.unclearNames());
             waits.addAll(OldCutWait.findAll(probe));

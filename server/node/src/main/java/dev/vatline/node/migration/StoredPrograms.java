@@ -52,6 +52,9 @@ public final class StoredPrograms {
         }
     }
 
+    /** The tables behind {@link #installed} and {@link #registered}. */
+    static final List<String> LISTS = List.of("installed", "programs");
+
     private final HostRows rows;
     private final Map<String, Map<String, byte[]>> keysByTable = new HashMap<>();
 
