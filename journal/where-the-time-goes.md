@@ -107,3 +107,7 @@ This was the run without running ahead. Nodes were stopped by a signal, so they 
 | A region's 165 machines, 16 s later | 157 kernels had new leaders within two seconds, and 8 more within three. For one generator, whose chains all ended, the median was 5.1 s for five seconds and 1.6 s after half a minute. The worst took **19 s**, against an aim of about 3. |
 
 The two faults together were a mistake of the test. The first machine's replicas had not been rebuilt, so its kernels had lost two of three, and chains through them timed out until it was woken. Six replicas are meant for that, and were not run.
+
+## Thirty machines, after the changes
+
+**The question.** Followers now have loops of their own on four cores, and that default has never run on separate machines. Does it help there, and with one kernel a node or two? Is the tail gone with the mended balancer?
