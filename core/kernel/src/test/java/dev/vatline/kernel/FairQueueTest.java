@@ -8,6 +8,7 @@ import dev.vatline.kernel.flow.FairQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FairQueueTest {
     private static final long QUANTUM = 1_000;
@@ -153,6 +154,19 @@ class FairQueueTest {
     }
 
     @Test
+    void flowsThatKeepWakingDoNotStarveABacklog() {
+        assertThat(backlogsPartOfAnEqualShare()).isGreaterThan(0.2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "over eight flows that keep waking are let off everything",
+            withExceptions = AssertionError.class)
+    void aBacklogKeepsItsShareBesideFlowsThatKeepWaking() {
+        assertThat(backlogsPartOfAnEqualShare()).isGreaterThan(0.8);
+    }
+
+    @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
         for (boolean isSecond : new boolean[] {false, true}) {
             processor.wake(0);
@@ -162,6 +176,21 @@ class FairQueueTest {
 
         processor.wake(0);
         assertThat(processor.hasFlow(false)).isFalse();
+    }
+
+    /** Flow 0 never runs out of work. Each of the others does after a small piece, and has more at once. */
+    private double backlogsPartOfAnEqualShare() {
+        int flows = 50;
+        LongStream.range(0, flows).forEach(processor::wake);
+        int pieces = 100_000;
+        int backlogsPieces = 0;
+        for (int piece = 0; piece < pieces; piece++) {
+            long flow = processor.take(true);
+            processor.worked(0, QUANTUM_BYTES / 10, flow == 0);
+            processor.wake(flow);
+            backlogsPieces += flow == 0 ? 1 : 0;
+        }
+        return (double) backlogsPieces * flows / pieces;
     }
 
     private void workAlone(long flow) {

@@ -5,12 +5,15 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.order.Survey;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Ann is paced, and has a step for a promise through which a call comes. */
@@ -82,6 +85,51 @@ class PacedResolutionTest {
         assertThat(script.seen).containsExactly("step", "call");
     }
 
+    /** The promise's home is lost after a call has passed it, and before Ann has heard its outcome. */
+    @Test
+    void aStepGoesBeforeAPacedCallThoughItsPromiseBreaksForAnnAlone() {
+        Script script = new Script(Settings.DEFAULT.with(new Caps(10_000, 1_000_000, 1_000_000, 10_000, 100)));
+        long ann = script.vat("ann", 1);
+        long bob = script.vat("bob", 2);
+        long dam = script.client.makePromise().promise();
+        script.on("start", play -> play.await(play.call(ann, value("idle")), value("flood", play.argument(0))));
+        script.on("idle", _ -> {});
+        script.on("flood", play -> play.act(new Act.Send(play.argument(0), padded("m", 50_000), Names.NONE)));
+        script.on("wait", play -> {
+            play.await(play.argument(1), value("step"));
+            play.act(new Act.Send(play.argument(0), padded("m", 200_000), Names.NONE));
+        });
+        script.on("make", play -> {
+            Act.MakePromise made = play.makePromise();
+            play.act(new Act.Save(bob, value("state", made.promise(), made.resolver())));
+            play.returns(new Outcome.Data(value("", made.promise())));
+        });
+        script.on("forward", play -> {
+            long[] made = play.delivery.state().references();
+            play.tell(made[0], "call");
+            play.act(new Act.Resolve(made[1], new Outcome.Reference(play.argument(0))));
+        });
+        Caller local = script.caller(2, "local", false);
+        long annForLocal = script.find(local, "ann");
+        long bobForLocal = script.find(local, "bob");
+        long promise = script.client.ask(bob, "make").references()[0];
+        script.client.ask(ann, "flood", dam);
+        // A step runs into debt, so her later steps wait too.
+        script.client.ask(ann, "start", dam);
+        script.rig.network.capture(0, 2);
+        script.rig.network.capture(2, 0);
+        script.client.tell(ann, "wait", dam, promise);
+        script.rig.clock.runFor(200);
+        local.ask(bobForLocal, "forward", annForLocal);
+        script.rig.clock.runFor(6_000);
+        assertThat(script.seen).isEmpty();
+
+        abandon(script, 2);
+        script.rig.clock.runFor(60_000);
+
+        assertThat(script.seen).containsExactly("step", "call");
+    }
+
     @Test
     void theStepGoesBeforeTheCall() {
         Scene trial = new Scene();
@@ -97,6 +145,27 @@ class PacedResolutionTest {
             scene.script.rig.clock.runFor(1000);
 
             assertThat(scene.script.seen).as("%d ms early", earlyMillis).containsExactly("step", "call");
+        }
+    }
+
+    private static void abandon(Script script, int lost) {
+        List<Machine> survivors = script.rig.machines.stream()
+                .filter(machine -> machine.id != lost)
+                .toList();
+        survivors.forEach(machine -> machine.use(kernel -> kernel.abandon(lost, false)));
+        for (int round = 0; round < 3; round++) {
+            script.rig.clock.runFor(500);
+            Surveyor surveyor = new Surveyor(Set.of(lost));
+            survivors.forEach(machine ->
+                    assertThat(surveyor.read(machine.id, machine.rows)).isTrue());
+            Survey.Findings findings = surveyor.finish(false);
+            findings.repairs().forEach((id, repairs) -> {
+                long last = findings.lastBatches().get(id);
+                script.rig
+                        .machines
+                        .get(id)
+                        .use(kernel -> kernel.repair(new Repair.Batch(last, last + 1, repairs, false)));
+            });
         }
     }
 }

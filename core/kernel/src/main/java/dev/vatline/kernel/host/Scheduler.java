@@ -222,10 +222,18 @@ public record Scheduler(
                 sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
             }
         } else {
-            // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
-            boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
-            resume(vat, ready, !leadsHere);
+            resume(vat, ready, !mayBringCalls(entry, outcome));
         }
+    }
+
+    /** Whether calls through a promise may be coming to its holder. Its waiters must not fall behind them. */
+    private boolean mayBringCalls(Entry entry, Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Reference(long object) -> protocol.exports.mayBeHere(object);
+            // One that has broken for this vat alone still brings others' calls.
+            case Outcome.Failure failure -> entry.isShared() && Errors.isLoss(failure);
+            case Outcome.Data _ -> false;
+        };
     }
 
     private void resume(Vat vat, long id, boolean mayWait) {
