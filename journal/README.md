@@ -107,6 +107,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Compressed logs](compressed-logs.md) | LZ4 between regions, and what the other codecs would save |
 | [Sharing syncs](sharing-syncs.md) | What a commit costs under `spread`, batches that share a sync, and why ticks and io_uring were not taken |
 | [Stretched batches](stretched-batches.md) | Fewer commits while a loop has no slack, and what a commit still costs |
+| [A wide cluster's packets](wide-load.md) | A lightly loaded node's packets by kind, and why most were questions about the time |
 | [Loops for followers](loops-for-followers.md) | The measured parts of a dense hop, a set of loops for each region, and what makes the longest tails |
 | [Relieving the loop](relieving-the-loop.md) | Followers on another thread, gaps between packets, and why a thread for sockets failed |
 | [Cheaper replicas](cheaper-replicas.md) | Followers' applying, and rarer checkpoints |

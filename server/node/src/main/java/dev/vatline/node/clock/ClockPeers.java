@@ -149,6 +149,11 @@ final class ClockPeers {
         return Math.clamp(majority() - 1, 1, MOST_NEIGHBOURS);
     }
 
+    /** Whether a question goes to as many neighbours as it ever does. */
+    boolean hasLargeRegion() {
+        return region.size() >= MOST_NEIGHBOURS;
+    }
+
     boolean hasOtherRegions() {
         return !areNear(jury);
     }

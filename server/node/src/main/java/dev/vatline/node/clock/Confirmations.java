@@ -2,8 +2,8 @@ package dev.vatline.node.clock;
 
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,13 +28,22 @@ final class Confirmations {
     /** How long those have, before the jury is asked. */
     private static final long NEIGHBOURS_MILLIS = 50;
 
+    /** In a large region they also have this many times as long as answers usually take, and all witnesses twice that. */
+    private static final int HEAD_START_ANSWERS = 2;
+
     private record Request(long number, long sinceMillis, Runnable then) {}
+
+    /** It is about all requests up to its number. */
+    private record Question(long number, long askedMillis, long askedNanos) {}
 
     private final Loop loop;
     private final Supplier<ClockPeers> peers;
     private final IntPredicate isSilent;
     private final Consumer<Set<Integer>> ask;
     private final Queue<Request> waiting = new ArrayDeque<>();
+    private final Deque<Question> open = new ArrayDeque<>();
+    private final QuestionPace pace = new QuestionPace();
+    private boolean isNextPlanned;
 
     /** The latest request that each peer's answer has followed. */
     private final Map<Integer, Long> answers = new TreeMap<>();
@@ -66,14 +75,48 @@ final class Confirmations {
 
     void request(Runnable then) {
         waiting.add(new Request(++count, loop.elapsedMillis(), then));
+        long restNanos = isPaced() ? pace.restNanos(loop.steadyNanos()) : 0;
+        if (restNanos <= 0) {
+            askNearest();
+        } else if (!isNextPlanned) {
+            isNextPlanned = true;
+            loop.schedule(restNanos, () -> {
+                isNextPlanned = false;
+                if (!waiting.isEmpty() && (open.isEmpty() || open.getLast().number < count)) {
+                    askNearest();
+                }
+            });
+        }
+    }
+
+    private void askNearest() {
+        open.add(new Question(count, loop.elapsedMillis(), loop.steadyNanos()));
+        pace.began(loop.steadyNanos());
         if (repeat == null) {
-            repeatAfter(HEAD_START_MILLIS);
+            repeatAfter(headStartMillis());
         }
         Set<Integer> asked = new TreeSet<>(nearest.isEmpty() ? peers.get().witnesses() : nearest);
         if (needsOutsider()) {
             asked.addAll(peers.get().outsiders());
         }
+        send(asked);
+    }
+
+    private void send(Set<Integer> asked) {
+        pace.asked(asked, count, loop.elapsedMillis());
         ask.accept(asked);
+    }
+
+    private boolean isPaced() {
+        return peers.get().hasLargeRegion() && !needsOutsider();
+    }
+
+    private long headStartMillis() {
+        return Math.max(HEAD_START_MILLIS, isPaced() ? HEAD_START_ANSWERS * pace.usualAnswerMillis() : 0);
+    }
+
+    private long openMillis() {
+        return loop.elapsedMillis() - open.element().askedMillis;
     }
 
     /** Asks another region at once, so that its answer may come before a turn needs it. */
@@ -146,19 +189,27 @@ final class Confirmations {
         if (waiting.size() == before) {
             return false;
         }
-        Objects.requireNonNull(repeat).cancel();
-        repeat = null;
-        if (!waiting.isEmpty()) {
-            repeatAfter(Math.max(0, HEAD_START_MILLIS - longestWaitMillis()));
+        while (!open.isEmpty() && open.element().number <= number) {
+            pace.answered(loop.steadyNanos() - open.remove().askedNanos);
+        }
+        if (repeat != null) {
+            repeat.cancel();
+            repeat = null;
+        }
+        if (!open.isEmpty()) {
+            repeatAfter(Math.max(0, headStartMillis() - openMillis()));
         }
         return true;
     }
 
     private void repeatAfter(long millis) {
         repeat = loop.schedule(millis * 1_000_000, () -> {
-            long leftMillis = (needsOutsider() ? ASK_AGAIN_MILLIS : NEIGHBOURS_MILLIS) - longestWaitMillis();
+            long neighboursMillis = Math.max(NEIGHBOURS_MILLIS, 2 * headStartMillis());
+            long leftMillis = (needsOutsider() ? ASK_AGAIN_MILLIS : neighboursMillis) - openMillis();
             repeatAfter(leftMillis > 0 ? leftMillis : ASK_AGAIN_MILLIS);
-            ask.accept(leftMillis > 0 ? peers.get().witnesses() : peers.get().all());
+            Set<Integer> wider =
+                    leftMillis > 0 ? peers.get().witnesses() : peers.get().all();
+            send(isPaced() ? pace.yetToAsk(wider, open.element().number, loop.elapsedMillis()) : wider);
         });
     }
 }
