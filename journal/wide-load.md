@@ -42,6 +42,16 @@ It only delays or leaves out questions, as a network may. Which answers end a re
 
 `LargeRegionClocksTest` counts the questions, and suspends up to five machines amid them.
 
+## The gap
+
+With three vats a node, a vat that waits for the time holds up far more calls than it would among the peak's fifty. These starved runs have thirty.
+
+| | Packets about the time | All packets | Writes | Batches | Cores | `near`: p50, worst | `far` |
+|---|---|---|---|---|---|---|---|
+| Before | 3,614 | 6,392 | 4,523 | 303 | 1.93 | 329, 366 | 679, 711 |
+| **Four times an answer's time, at most 30 ms** | 742 | 3,668 | 2,976 | 321 | 1.51 | **202, 216** | **590, 609** |
+| Ten times, at most 50 ms | 319 | 2,642 | 2,097 | 230 | 1.09 | 231, 308 | 624, 715 |
+
 ## Not kept
 
 | Starved and paced | Batches | Writes | Cores | `near`; `far` |
