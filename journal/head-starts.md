@@ -74,10 +74,14 @@ They were not timed again.
 - **The aims of 620 ms for `far` and 230 for `near` are missed.** `far` takes as long with no running ahead, so what is left is each hop's wait for a batch and its syncs: 11 ms a hop. A hop within a region takes 10 ms before any head start, most of it for the next batch.
 - **A stall that nobody could foresee** still holds up every hop out of its region, for as long as it lasts. That is why `far` stays 3% slower with 40 kernels in a region, and 9% with 200. Only [early packets between regions](stored-causes.md#not-built) removed it.
 - **Wide clusters are short of processor time for packets.** On 495 two-core machines at the peak, `far`'s ten hops took 584 ms more than the wire, and half the kernels said `slow_replica`. The network stack took 40% of each machine.
-- **A handover can lose early batches.** One on that cluster, from a machine that stalled 59% of the time, made all 162 kernels of its region start over, and chains took up to 12 s. A leader sends nothing early while it hands over.
-  But it goes on 500 ms after asking its successor, which may have won by then. That is a guess, which the simulator has not shown.
+- **A leader that is replaced while it lives** could lose early batches. On that cluster one made all 162 kernels of its region start over, and chains took up to 12 s. [Two causes are mended](starting-over.md#a-leader-that-is-replaced-while-it-lives).
 - **A keyed answer's last commit** is still 80 ms. We found no way to shorten it beyond [the one that is known](previewing-references.md#what-still-waits), which was not built.
 
 ## Changed tests
 
 `RunAheadTest.aDiskThatLagsALittleStopsItOnlyInALargeRegion` went with its rule. `HeadStartTest` demands what that rule was for, in a small region too: a slow disk or machine hardly delays a neighbour's way out. All three of its tests fail with no head start.
+
+## Second reading
+
+A model that had not written this compared the tests. The old one slowed the **leader's** disk by 20 ms, and demanded that a small region still run ahead. No new test did either, so
+`HeadStartTest.aLeadersDiskThatLagsALittle*` now does. Its client moved to a kernel with no replica on the slowed machines, since the way in was slowed too.

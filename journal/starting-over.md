@@ -31,3 +31,28 @@ A store alone took 4,000 batches of 450 writes, which made 99 MB of log, and the
 So a write costs about 0.1 µs more, which is about 1% of a dense call. No lost machine was timed with it. Such a region still waits for the lost kernel's successor, and then for its own kernels' new terms and their word to the map.
 
 With no rows noted, the first run of `vatline sim ahead` fails.
+
+## A leader that is replaced while it lives
+
+On 495 machines, a kernel whose machine stalled for 59% of the time got a new leader with no crash, and all 162 kernels of its region started over. We took that for a handover. The log does not say, but it fits an election better:
+no move had been ordered, and the successor was a slow machine in another region, which only a stalled disk would hand over to. The old leader noticed 220 ms before the new one served, against about 500 in the handovers around it.
+
+The simulator showed two ways to lose an early batch so.
+
+| Way | Rule |
+|---|---|
+| **A leader stalls for about 500 ms,** and wakes during the election. It first reads the answers that came during its stall, so nothing seems late, and it sends early again. | After a batch that took 250 ms too long, nothing goes early until one is stored in time. That one was sealed after the stall, so it shows that the followers still follow. |
+| **A successor is slow to take over.** The leader goes on after 500 ms, and has not heard that it stands. | Nothing goes early until each successor that was asked has synced a later entry, or has left. It takes over only with the log that the request names, so it then never will. |
+
+Of eleven stalls from 350 to 1,200 ms under steady calls, those of 504 and 555 ms lost a batch, and none does now. The handover was far harder to provoke: under load, the batches that it holds back are late, and that already stops early packets.
+It took six replicas, a lone call, and a successor that was slow both to hear and to answer. Every such case of `EarlyBatchesAndNewLeadersTest` fails without the rules.
+
+Five seconds of doubt after each request was the other option. A successor can be later than any time, and most have declined within one round trip.
+
+**What is left** is a failure like any other. A leader that stalls between sending a packet early and sending its batch, or an idle one that wakes and runs a call before it hears of its successor, can still lose that batch.
+So can one that is cut off. Neither rule has been tried on many machines.
+
+## Second reading
+
+A model that had not written `ReplacedRows` read it against freezes, checkpoints being saved, snapshots, overrides, views and the rows' marks of freshness, and found no wrong row.
+Its test never overwrote a value of a kilobyte where it lay, and now does. Putting back a row that the layer lacked reads the checkpoint on the loop, which was not timed on a cold disk.

@@ -89,3 +89,8 @@ With ten kernels on quiet simulated machines, that took a node from 0.91 cores t
 With every rule, `vatline sim ahead` made 176,000 runs with no violation, and 44% of them had a void. Those were 85,000 of df3c1ee8 from seed 67000001, and then, with [the quicker start](starting-over.md),
 53,000 from seed 67200001 and 38,000 from seed 67600001. So did 300 runs of `sim --abandon --spread` from seed 67400001.
 Of 300 runs of `sim --gathered` from seed 67500001, two seeds failed. In one the harness began an upgrade that needs version 6. In 67500252 a lane's calls ran out of order, also with this rule removed.
+
+## Second reading
+
+A model that had not written this checked the argument against the code, and found no flaw. It rests on two things that the argument does not say. A batch's early packets are made in the same step as its seal, so it takes on no cause after listing them.
+And a leader opens its kernel only once every earlier term's batches are decided, so its causes need not reach back into those.

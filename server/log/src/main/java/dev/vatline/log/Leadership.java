@@ -59,6 +59,11 @@ public interface Leadership {
         return 0;
     }
 
+    /** Whether a handover could lose the next batch. That lasts until a successor that was asked is known to have declined. */
+    default boolean mayBeHandingOver() {
+        return false;
+    }
+
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
 

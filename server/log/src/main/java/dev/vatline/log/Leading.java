@@ -23,6 +23,7 @@ import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.View;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +46,9 @@ final class Leading implements Leadership, TentativeBatches, Rows {
 
     private record Part(LogEntry.Kind kind, byte[] payload) {}
 
+    /** A member that was asked to take over, when the log ended at the index. It may do so until it has a later entry. */
+    private record Successor(int member, long index) {}
+
     private final DiskScope scope;
     private final LeaderState leader;
     private final LogWriter writer;
@@ -58,6 +62,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     private final FinalMarks marks = new FinalMarks();
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final List<Successor> successors = new ArrayList<>(0);
     private @Nullable Waiter membersWaiter;
 
     /** Kept from the first tentative batch on, since other leaders seldom have to go on at once after they stop. */
@@ -262,6 +267,19 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     }
 
     @Override
+    public boolean mayBeHandingOver() {
+        if (!successors.isEmpty()) {
+            successors.removeIf(this::hasDeclined);
+        }
+        return isHeld || !successors.isEmpty();
+    }
+
+    private boolean hasDeclined(Successor successor) {
+        FollowerProgress follower = leader.follower(successor.member);
+        return follower == null || follower.syncedIndex() > successor.index;
+    }
+
+    @Override
     public void confirm(Runnable then) {
         requirePlain();
         batch.write(UNUSED_KEY, null, false);
@@ -380,6 +398,13 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     /** Keeps further batches out of the log, or lets them in again. */
     void hold(boolean held) {
         isHeld = held;
+    }
+
+    /** Asks a member that has the whole log to take over. */
+    void handOverTo(int member) {
+        successors.removeIf(earlier -> earlier.member == member);
+        successors.add(new Successor(member, writer.log().lastIndex()));
+        leader.handOverTo(member);
     }
 
     void propose() {

@@ -135,7 +135,7 @@ final class MembershipChanger {
         long lastIndex = writer.log().lastIndex();
         boolean isSettled = isDiskStalled() || leading.releasedIndex() == lastIndex;
         if (!hasAskedSuccessor && successor.syncedIndex() == lastIndex && isSettled) {
-            leader.handOverTo(successor.member());
+            leading.handOverTo(successor.member());
             hasAskedSuccessor = true;
             handOverNanos = scope.nowNanos();
         } else if (scope.nowNanos() - handOverNanos > HAND_OVER_STEP_NANOS) {

@@ -88,7 +88,7 @@ final class ReplacedRowsTest {
     private void change(Random random) {
         for (int write = 0; write < KEYS / 2; write++) {
             byte[] key = {SPACE, (byte) random.nextInt(KEYS)};
-            byte[] value = new byte[random.nextInt(20) == 0 ? 20_000 : random.nextInt(4)];
+            byte[] value = new byte[random.nextInt(20) == 0 ? 20_000 : random.nextInt(4) * (key[1] % 2 == 0 ? 1 : 450)];
             random.nextBytes(value);
             boolean isNew = writer.store().get(key) == null;
             writer.write(key, isNew || random.nextBoolean() ? value : null, isNew && random.nextBoolean());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.RunAheadTest.Station;
@@ -24,7 +25,7 @@ class HeadStartTest {
             .spreadReplicas()
             .tuning(Tuning.DEFAULT.withRunningAhead(true).withBalancing(false))
             .start();
-    private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
+    private final Client client = world.clientProcess("client", "east", options -> options.onKernel(2))
             .client();
     private final Station sender = create(3);
     private final Station neighbour = create(4);
@@ -46,6 +47,20 @@ class HeadStartTest {
 
         assertThat(slow.out).isLessThan(usual.out + 10);
         assertThat(slow.within).isBetween(usual.within + 10, usual.within + 70);
+    }
+
+    @Test
+    void aLeadersDiskThatLagsALittleNeitherStopsItNorDelaysItsNeighboursWayOut() {
+        Times usual = settledTimes();
+        world.leaderOf(3).delaySyncs(Duration.ofMillis(20));
+
+        Times slow = settledTimes();
+
+        assertThat(slow.out).isLessThan(usual.out + 10);
+        assertThat(world.leaderOf(3).replicas())
+                .filteredOn(replica -> replica.group() == 3)
+                .singleElement()
+                .matches(replica -> replica.earlyPackets().orElseThrow().of(Outcome.SLOW_REPLICA) == 0);
     }
 
     @Test
