@@ -84,4 +84,4 @@ They were not timed again.
 ## Second reading
 
 A model that had not written this compared the tests. The old one slowed the **leader's** disk by 20 ms, and demanded that a small region still run ahead. No new test did either, so
-`HeadStartTest.aLeadersDiskThatLagsALittle*` now does. Its client moved to a kernel with no replica on the slowed machines, since the way in was slowed too.
+`HeadStartTest.aLeadersDiskThatLagsALittle*` now does. Its client moved to a kernel with no replica on the slowed machines, since the way in was slowed too. All four tests fail with no head start.

@@ -97,3 +97,8 @@ A `near` chain has eleven waits for a seal, and the aim leaves it 70 ms at p99. 
 and `near` had 76 and 327. Turns alone take a third of the loop, and a commit 1 ms. So the aims for time and for processor time both need cheaper turns and seals, and no arrangement of threads or writes that was tried gives either. Wide nodes were not worked on.
 
 The trial's code is in `0c5d8971c`.
+
+## Second reading
+
+A model that had not written it read how groups are given their loops, and found no way for two loops to get one group. It did not audit all the state that loops share.
+Three runs of `vatline chaos --spread --run-ahead` on nine nodes with three loops each had kills, pauses, cuts and loss: 88,245 calls, 23 faults and no violation. The machine was far overloaded, so their times mean nothing.

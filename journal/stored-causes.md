@@ -94,3 +94,5 @@ Of 300 runs of `sim --gathered` from seed 67500001, two seeds failed. In one the
 
 A model that had not written this checked the argument against the code, and found no flaw. It rests on two things that the argument does not say. A batch's early packets are made in the same step as its seal, so it takes on no cause after listing them.
 And a leader opens its kernel only once every earlier term's batches are decided, so its causes need not reach back into those.
+
+`vatline sim ahead` had no violation in 4,000 more runs from seed 81000001. Nor had it with [the rules for a replaced leader](starting-over.md#a-leader-that-is-replaced-while-it-lives), in 4,000 from seed 81100001 and 3,000 from seed 81200001.
