@@ -121,6 +121,20 @@ class DiskWaitsTest {
         assertThat(runs).isEqualTo(7);
     }
 
+    @Test
+    void aTrustedTurnRunsOnceThoughItsRowsAreOnTheDisk() {
+        script.on("post", play -> {
+            play.delivery.noteTrusted();
+            report(play, isThere(play, 0) ? "found" : "missing");
+            play.act(new Act.Put(play.self(), key(1), Wording.value("posted")));
+        });
+        script.client.tell(ann, "post", bob);
+        script.rig.clock.runFor(1000);
+        assertThat(fetchAll()).isZero();
+        assertThat(script.seen).containsExactly("found");
+        assertThat(runs).isEqualTo(1);
+    }
+
     private boolean isThere(Play play, int row) {
         runs += row == 0 ? 1 : 0;
         return play.delivery.row(key(row)) != null;

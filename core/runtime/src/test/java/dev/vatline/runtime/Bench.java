@@ -41,6 +41,7 @@ public final class Bench implements Delivery {
     private long nowMillis = NOW_MILLIS;
     public long pardonedMillis;
     public boolean isScout;
+    public boolean hasNotedTrusted;
     private long object;
     private Value message = Value.EMPTY;
     private boolean continuation;
@@ -124,6 +125,11 @@ public final class Bench implements Delivery {
     @Override
     public boolean isScout() {
         return isScout;
+    }
+
+    @Override
+    public void noteTrusted() {
+        hasNotedTrusted = true;
     }
 
     public Promise<Object> reference(long name) {

@@ -125,6 +125,9 @@ public interface Delivery {
         return false;
     }
 
+    /** Says, before any row is read, that the turn can have effects outside its vat. It is then never undone to wait for the disk. */
+    default void noteTrusted() {}
+
     /** The keys of the saved rows that an idle turn reads and puts again. */
     default List<byte[]> idleRows() {
         return List.of();

@@ -168,6 +168,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public void noteTrusted() {
+        kernel.noteTrusted();
+    }
+
+    @Override
     public List<byte[]> idleRows() {
         return read(kernel::idleRows);
     }

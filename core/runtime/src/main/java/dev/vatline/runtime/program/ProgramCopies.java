@@ -75,6 +75,11 @@ final class ProgramCopies {
             return jar.isTrusted();
         }
 
+        @Override
+        public boolean hasCaches() {
+            return true;
+        }
+
         /** A new copy's initializers have budgets of their own, so they must run first. */
         @Override
         public void startBudget() {

@@ -31,8 +31,13 @@ public interface Code {
         return type.type().getName();
     }
 
-    /** Whether it was deployed as trusted, and so could keep what a turn has seen, or tell the world. */
+    /** Whether it was deployed as trusted, and so can have effects outside its vat. */
     default boolean isTrusted() {
+        return false;
+    }
+
+    /** Whether its static fields could keep what a turn has seen, as those of trusted code and of libraries can. */
+    default boolean hasCaches() {
         return false;
     }
 

@@ -343,6 +343,26 @@ class LibrariesTest {
         assertThat(MarkerFactory.getIMarkerFactory().exists("order 7")).isFalse();
     }
 
+    @Test
+    void noScoutPutsARowThatSeemsAbsentIntoACache() {
+        Bench bench = bench(
+                GUAVA,
+                "com.google.common.cache.*",
+                "result = CACHE.get().get(1, () -> String.valueOf(rows.get(\"rate\")));",
+                """
+                static final Supplier<Cache<Integer, String>> CACHE =
+                    com.google.common.base.Suppliers.memoize(() -> CacheBuilder.newBuilder().build());
+                final Table<String, String> rows = table();
+                public Promise<String> other() { rows.put("rate", "3%"); return Promise.of(""); }
+                """);
+        long app = bench.create("app.App");
+        bench.isScout = true;
+        bench.call(app, "run");
+        bench.isScout = false;
+        bench.ask(app, "other");
+        assertThat(bench.ask(app, "run")).isEqualTo("3%");
+    }
+
     /** A memoizing supplier stands for a cache inside a library, which its deployer has vouched for. */
     @Test
     void cachesAreDroppedWhenATurnIsAbortedInALibraryAndAKeptTableIsUseless() {

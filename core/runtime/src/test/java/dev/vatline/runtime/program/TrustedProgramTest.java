@@ -70,6 +70,18 @@ class TrustedProgramTest {
     }
 
     @Test
+    void theKernelIsToldOfTrustedCodeAndOfNoOther() {
+        LoadedProgram trusted = load("", "");
+        Bench bench = new Bench(GuardedDelivery.around(
+                delivery -> new TurnRunner(new TurnScope(delivery), trusted.codeOf("app")).run(_ -> null))::run);
+        Bench isolated = IsolationTest.bench(IsolationTest.program("", ""));
+        bench.create("app.App");
+        isolated.create("app.App");
+        assertThat(bench.hasNotedTrusted).isTrue();
+        assertThat(isolated.hasNotedTrusted).isFalse();
+    }
+
+    @Test
     void aFileCannotMakeItselfTrusted() {
         byte[] marked = Jar.toStore(IsolationTest.program("", ""), true);
         assertThatThrownBy(() -> Jar.toStore(marked, false)).hasMessage("the file is not a jar");
