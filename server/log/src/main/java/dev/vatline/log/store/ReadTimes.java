@@ -1,7 +1,5 @@
 package dev.vatline.log.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /** How long a checkpoint's latest reads have waited for the disk. The system's cache cannot be asked, so it goes by their times. Any thread may use it. */
 final class ReadTimes {
     /** A read that is quicker than this has not waited. */
@@ -15,14 +13,26 @@ final class ReadTimes {
 
     private static final int REMEMBERED_READS = 256;
 
-    private final AtomicLong sumNanos = new AtomicLong();
+    /** Waits are forgotten at one part in this many of the time between reads. A rare read is long on any disk, and holds nobody up. */
+    private static final int IDLE_NANOS_PER_WAIT = 100;
 
-    void add(long nanos) {
-        long waitNanos = nanos < LEAST_WAIT_NANOS ? 0 : Math.min(nanos, MOST_WAIT_NANOS);
-        sumNanos.addAndGet(waitNanos - sumNanos.get() / REMEMBERED_READS);
+    private long sumNanos;
+    private long lastEndNanos;
+
+    synchronized void add(long startNanos, long endNanos) {
+        long nanos = endNanos - startNanos;
+        long keptNanos = sumAt(startNanos);
+        sumNanos = keptNanos
+                - keptNanos / REMEMBERED_READS
+                + (nanos < LEAST_WAIT_NANOS ? 0 : Math.min(nanos, MOST_WAIT_NANOS));
+        lastEndNanos = endNanos;
     }
 
-    boolean areSlow() {
-        return sumNanos.get() > SLOW_MEAN_NANOS * REMEMBERED_READS;
+    synchronized boolean areSlow(long nowNanos) {
+        return sumAt(nowNanos) > SLOW_MEAN_NANOS * REMEMBERED_READS;
+    }
+
+    private long sumAt(long nanos) {
+        return sumNanos - Math.clamp((nanos - lastEndNanos) / IDLE_NANOS_PER_WAIT, 0, sumNanos);
     }
 }

@@ -213,7 +213,7 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public boolean isSlow() {
-        return times.areSlow();
+        return times.areSlow(System.nanoTime());
     }
 
     @Override
@@ -441,7 +441,7 @@ final class RocksCheckpoint implements Checkpoint {
             try {
                 long startNanos = System.nanoTime();
                 byte[] stored = database.get(key);
-                times.add(System.nanoTime() - startNanos);
+                times.add(startNanos, System.nanoTime());
                 return RowPieces.mayContinue(stored) ? getWhole(key) : stored;
             } catch (RocksDBException e) {
                 throw translate(folder, e);
@@ -462,7 +462,7 @@ final class RocksCheckpoint implements Checkpoint {
             List<Row> rows = new ArrayList<>(limit);
             try (ReadOptions reading = new ReadOptions()
                             .setMaxSkippableInternalKeys(limit)
-                            .setReadTier(times.areSlow() ? ReadTier.BLOCK_CACHE_TIER : ReadTier.READ_ALL_TIER);
+                            .setReadTier(isSlow() ? ReadTier.BLOCK_CACHE_TIER : ReadTier.READ_ALL_TIER);
                     RocksIterator iterator = database.newIterator(reading)) {
                 for (iterator.seek(from); rows.size() < limit && iterator.isValid(); iterator.next()) {
                     int valueBytes = iterator.value(value);

@@ -91,7 +91,7 @@ final class RocksCursor implements Checkpoint.Cursor {
         } else {
             iterator.seekToFirst();
         }
-        times.add(System.nanoTime() - startNanos);
+        times.add(startNanos, System.nanoTime());
         started = true;
     }
 
