@@ -162,7 +162,7 @@ public final class Moving {
         }
     }
 
-    /** Gives each move a page in turn, the oldest first. */
+    /** Gives each move one page at most, the oldest first. A large vat that took more would fill the disk that its neighbours commit to. */
     private <M> void turnPages(
             List<M> all, Predicate<M> wantsPage, ToLongFunction<M> turnPage, PageBudget budget, Pressure pressure) {
         Deque<M> wanting = all.stream().filter(wantsPage).collect(Collectors.toCollection(ArrayDeque::new));
@@ -170,12 +170,7 @@ public final class Moving {
             return;
         }
         while (!wanting.isEmpty() && budget.hasRoom()) {
-            M move = wanting.remove();
-            long bytes = turnPage.applyAsLong(move);
-            budget.spend(bytes);
-            if (bytes >= pageBytes && wantsPage.test(move)) {
-                wanting.add(move);
-            }
+            budget.spend(turnPage.applyAsLong(wanting.remove()));
         }
         budget.close();
     }

@@ -7,16 +7,20 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.simulator.node.Traffic;
 import dev.vatline.simulator.node.Traffic.Tally;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +39,28 @@ class ManyMovesTest {
         retireAFullKernel(1);
         assertThat(world.runUntil(() -> world.kernel(2).isEmptied(), Duration.ofSeconds(1)))
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 200, 300})
+    void aBackupThatIsTakenMeanwhileHasEachVatOnce(int afterMillis, @TempDir Path folder) {
+        retireAFullKernel(afterMillis);
+        tallies.forEach(tally -> tally.count(1));
+        world.runUntil(() -> world.kernel(2).moves().size() > 100);
+        client.await(tallies.getLast().count(2));
+        world.run(Duration.ofMillis(afterMillis / 10));
+
+        World restored =
+                plan(afterMillis).restoring(Backups.take(world, folder)).start();
+
+        Client next = restored.client("east");
+        List<Promise<Long>> counts = IntStream.range(0, VATS - 1)
+                .mapToObj(n -> next.lookup("tally" + n, Tally.class).count(2))
+                .toList();
+        assertThat(counts.stream().map(next::await)).containsOnly(2L);
+        next.close();
+        restored.settle();
+        restored.assertTablesEmpty();
     }
 
     @ParameterizedTest
@@ -70,13 +96,12 @@ class ManyMovesTest {
         world.assertTablesEmpty();
     }
 
+    private static Plan plan(long seed) {
+        return World.plan().seed(seed).regions("east").nodesPerRegion(3).replicas(3);
+    }
+
     private void retireAFullKernel(long seed) {
-        world = World.plan()
-                .seed(seed)
-                .regions("east")
-                .nodesPerRegion(3)
-                .replicas(3)
-                .start();
+        world = plan(seed).start();
         client = world.clientProcess("teller", "east", options -> options.onKernel(0))
                 .client();
         List<Tally> made = IntStream.range(0, VATS)
