@@ -21,7 +21,7 @@ The second fall was in opening files. Every table had 4 MiB, 512 stayed open, an
 | Suspend the turn at its read | It is the only way in which a turn runs once whatever it reads. But a turn owns its thread's meter and log, and the names that it makes must be consecutive, so no other turn can run inside it. It would need a thread for each waiting vat, in a kernel that has none. |
 | Undo the turn, fetch the row, and run it again | Right, and nearly free to build, since a turn that lacks heap already waits in its stall. Alone it gives one read for each vat, and a turn with n rows runs n times. |
 | Let the real turn go on with absent rows | One run fewer. But a turn that was given false rows must then be told from one that was not, everywhere. |
-| **Undo the turn, and scout it and the calls behind it** | Chosen. A real turn sees only true rows. A scout is marked from its start, so the runtime drops its log, gives it 25 ms, and refuses trusted code. |
+| **Undo the turn, and scout it and the calls behind it** | Chosen. A real turn sees only true rows. A scout is marked from its start, so the runtime drops its log, gives it 25 ms, and refuses code that has caches. |
 | Declared keys, or `getAll` | Programs that exist would gain nothing. |
 
 Only the chosen one was built.
@@ -65,5 +65,25 @@ The oracle's programs complain when a row is not what they put there.
 - A turn's fourth and later rows, if each is found through the one before.
 - The kernel's own rows: a vat's row, its object's export and fields, and a name at its shard. The first two are read as a packet is taken, where nothing can wait without holding up a link.
 - On a machine that is short of processor time, reads seem slow when they are only interrupted, so turns wait and run again for no gain.
-- Hosts' and services' turns, which keep state in memory.
+- Hosts' and services' turns, which keep state in memory, and trusted programs' turns.
 - Steps are not scouted ahead, so a vat with many ready steps makes one read at a time.
+
+## Second reading
+
+This was an independent reading, by a model. It found no way for a scout's acts, logs, history or counts to be kept. A scout does use up names, as any undone turn does.
+A waiting message takes the way of one that lacks heap, so its order needs no rule of its own. No existing test had been changed. Three things were wrong.
+
+| Finding | Now |
+|---|---|
+| A scout could put a row that only seemed absent into a library's cache, where a real turn then found it. And a scout that passed its 25 ms inside a library had the program's classes loaded again. | No code with caches is scouted. So a program with libraries, as any in Kotlin is, waits for one row at a time. |
+| A trusted turn was undone for its rows like any other. So what it did to a file or a socket could happen four times with no fault. | It reads as in 0.5.0. |
+| `ReadTimes` forgot a wait only through later reads. A rare read is long on any disk, so a checkpoint that was hardly read would come to seem slow, and stay so. | It also forgets 10 ms of waits in each second between reads. |
+
+**A starved machine.** Three spread nodes made 15,000 calls a second between vats, on four cores of a machine with four times as many runnable threads as cores. Each node read its checkpoints two to four times in ten seconds,
+and nearly all of those reads were long. No turn waited, since the rows were in memory. At the end each node made 2,000 reads, of which 12% were long. The disk then did seem slow, and one turn waited on each node.
+So interruptions are still taken for a disk, but that costs a second run only where a row is missing from RocksDB's cache.
+
+**The neighbour beside cached reads** was not slower when the load ran alone. With 500 MB, in three alternate runs, its p99 was 19, 21 and 18 ms in 0.5.0, and 20, 19 and 20 ms now. The calls a second were
+30,775, 23,799 and 37,576, against 34,662, 36,093 and 35,438. The figures above were taken beside a retirement that did 26 times as much work as in 0.5.0. They were not taken again at 1.5 GB.
+
+The lines that an undone turn logs count toward its vat's limit for that second.

@@ -18,7 +18,7 @@ Only the last was built.
 | Part | Before | Now |
 |---|---|---|
 | Moves under way | 8 every 100 ms, or 32 every second | `MoveWindow`: 1,024 small vats. A vat counts once more for each 16 KiB, and at most 128 times, so eight large ones fill it. |
-| Pages | One in 2 ms | `PageBudget`: 256 KiB or 2 ms in a seal, counted by what each page held |
+| Pages | One in 2 ms | `PageBudget`: 256 KiB or 2 ms in a seal, counted by what each page held. Each move gets one page at most. |
 | Finding a copied vat's changes | Each move looked through all of the batch's changes | `ChangedRows` sorts them by vat once |
 | Scans | One for each space | One for each of the three spaces through which the others are found |
 | Stopping | All that were ready | Until a seal's budget is spent. The others go on running. |
@@ -41,9 +41,27 @@ scans of the store, and the host's turns were 33%. A move still takes about eigh
 no change to the kernel's frames.
 
 **A large vat** gained little, and its pause got longer. The same disk took new rows at only 35 to 41 MiB a second, and a move logs each byte at both ends on three replicas. So that setting cannot show the aim.
-The benchmark's calls were also slow before the move began, and more so than in 0.5.0. Neither that nor the longer pause has been explained. A seal may now carry eight pages where it carried one, which is the first thing to try.
+The benchmark's calls were also slow before the move began, and more so than in 0.5.0. The second reading below looks into both.
 
 ## Checks
 
 `RandomRunsTest` has runs in which all vats move at once, under all weathers. `ManyMovesTest` retires 2,500 vats under calls and crashes. The first
 version asked for a second page of a move that its first page had just ended, and the usual runs with moves found that.
+
+## Second reading
+
+This was an independent reading, by a model. `ChangedRows` picks the rows that each move's own search picked, and a walk's parents are removed only after their last use. Keys that do not lead to their vat are
+still tried for each move, but retiring 2,500 simulated vats took only 9,544 such tries. New tests take a backup, and abandon a region, while over a hundred vats move. None has 1,024 under way, or an archive or an upgrade.
+No existing test had been changed.
+
+`bench move --size 128 --moves 1` was run alone, three times alternately.
+
+| | 0.5.0 | Eight pages in a seal |
+|---|---|---|
+| The move, s | 9.4, 9.6, 9.2 | 4.1, 5.2, 4.1 |
+| The median call before it, ms | 2.9, 4.0, 2.5 | 2.4, 4.5, 2.3 |
+| Its pause, ms | 52, 51, 60 | 103, 166, 102 |
+| Other vats' p99 meanwhile, ms | 29, 30, 29 | 72, 141, 75 |
+
+So the slow calls before the move came from the other benchmarks. The longer pause was real, and the neighbours had it too, so it is not the vat's stop. The copy ran at 25 to 31 MiB a second, on a disk that takes about 40.
+A move therefore gets one page in a seal again, and gives that speed back. This has not been timed. Eight large vats that move at once still get a page each.

@@ -41,3 +41,15 @@ A second test keeps a search of many parts.
 
 A node reset the 10,001st WebSocket. The cap of 10,000 would have given 503, but the port closes connections once they have half of the process's file handles, and the limit was 20,000. The default cap now
 stays below that, and follows the heap. A WebSocket past `max_clients` was accepted, and its session then tried again and again. It too gets 503. Sessions are still not shared among connections.
+
+## Second reading
+
+This was an independent reading, by a model. It followed each kind of row that the sieve drops into the search, and found none whose absence frees an object.
+
+| Dropped | What keeps its objects alive |
+|---|---|
+| A host's entry | Its weight is positive and in the count, so the count is not explained. |
+| An object's export | It has no count, which makes it a root, and explains none of its mentions. |
+| Fields or a table's rows | The vat's entries then have mentions that nothing explains. |
+
+Frames, mail, moves, and all rows of promises and resolvers pass the sieve, so the search for deadlocks sees what it saw. `KeptCutTest` only gained a case.
