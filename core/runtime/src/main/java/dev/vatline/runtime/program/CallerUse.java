@@ -11,10 +11,10 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
 import java.lang.reflect.AccessFlag;
+import java.lang.reflect.Method;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +34,7 @@ public record CallerUse(boolean asks, Set<String> methods) {
     /** A file that is no program has no use, and its own check refuses it. */
     public static CallerUse of(byte[] jar) {
         try {
-            Map<String, ClassModel> classes = new Jar(jar).classesOfVats();
+            Map<String, ClassModel> classes = new Jar(jar).classesOfVatsAndInterfaces();
             return new CallerUse(classes.values().stream().anyMatch(CallerUse::asks), remoteMethods(classes));
         } catch (ProgramRefused _) {
             return new CallerUse(false, Set.of());
@@ -59,13 +59,25 @@ public record CallerUse(boolean asks, Set<String> methods) {
             }
         });
         return remote.stream()
-                .map(classes::get)
-                .filter(Objects::nonNull)
-                .flatMap(model -> model.methods().stream())
+                .flatMap(name -> classes.get(name) instanceof ClassModel model ? methodsOf(model) : methodsInJdk(name))
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static Stream<String> methodsOf(ClassModel model) {
+        return model.methods().stream()
                 .filter(method ->
                         !method.flags().has(AccessFlag.STATIC) && method.flags().has(AccessFlag.PUBLIC))
-                .map(CallerUse::savedName)
-                .collect(Collectors.toUnmodifiableSet());
+                .map(CallerUse::savedName);
+    }
+
+    private static Stream<String> methodsInJdk(String name) {
+        try {
+            return Stream.of(Class.forName(name.replace('/', '.'), false, ClassLoader.getPlatformClassLoader()).getMethods())
+                    .filter(method -> !method.accessFlags().contains(AccessFlag.STATIC))
+                    .map(Method::getName);
+        } catch (ClassNotFoundException _) {
+            return Stream.empty();
+        }
     }
 
     private static void addWithSupers(String name, Map<String, ClassModel> classes, Set<String> found) {

@@ -10,6 +10,7 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.StringEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.lang.reflect.AccessFlag;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -163,8 +164,17 @@ public final class Jar {
 
     /** The program's classes, and those of its libraries that were written for vats. */
     NavigableMap<String, ClassModel> classesOfVats() {
+        return classesOfVatsAnd(_ -> false);
+    }
+
+    /** Those, and the libraries' interfaces that they lead to. Any may declare a remote method. */
+    NavigableMap<String, ClassModel> classesOfVatsAndInterfaces() {
+        return classesOfVatsAnd(name -> libraries.model(name) instanceof ClassModel model && model.flags().has(AccessFlag.INTERFACE));
+    }
+
+    private NavigableMap<String, ClassModel> classesOfVatsAnd(Predicate<String> isAlsoFollowed) {
         Set<String> own = programClasses().keySet();
-        return reachableClasses(name -> !ReviewedLibraries.has(name) && usesTheApi(name, own));
+        return reachableClasses(name -> isAlsoFollowed.test(name) || (!ReviewedLibraries.has(name) && usesTheApi(name, own)));
     }
 
     /** By itself, or by a class that it mentions, such as a remote interface. */

@@ -54,6 +54,10 @@ class CallerCostTest {
         Promise<Caller> outer();
     }
 
+    interface Asked extends Remote {
+        Promise<Caller> get();
+    }
+
     interface Hop extends Remote {
         Promise<Void> link(Hop next);
 
@@ -94,6 +98,18 @@ class CallerCostTest {
                 .isEqualTo(new Caller("admin", Optional.of(key), false));
         assertThat(world.nodes().getFirst().metadata().callers().methods())
                 .containsExactlyInAnyOrder("who", "inner", "outer");
+    }
+
+    @Test
+    void aMethodThatAnInterfaceOfTheJdkDeclaresHasItsCaller() {
+        start();
+        deploy("asks", HEAD + """
+                interface Who extends Remote, java.util.function.Supplier<Promise<Caller>> {}
+                class Vat extends Durable<Void> implements Who { public Promise<Caller> get() { return Promise.of(caller()); } }""");
+
+        Asked vat = client.await(client.create("a", Asked.class, Blueprint.of("app.Vat").fromProgram("asks")));
+
+        assertThat(client.await(vat.get())).isEqualTo(new Caller("admin", Optional.empty(), true));
     }
 
     @Test
