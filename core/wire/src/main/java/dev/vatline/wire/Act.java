@@ -76,9 +76,11 @@ public sealed interface Act {
     /**
      * Says how far each of a topic's subscribers has got in this kernel. Only the system vat can.
      *
+     * @param edition of the list of subscribers that the host has
      * @param wakesHost whether some subscriber waits for the next entry
      */
-    record PassEntries(String topic, Map<String, ReadPosition> positions, boolean wakesHost) implements OfVat {}
+    record PassEntries(String topic, Map<String, ReadPosition> positions, long edition, boolean wakesHost)
+            implements OfVat {}
 
     /** Gives an idempotency key to the {@link Requester} of the turn's later sends. Only the system vat can. */
     record UseKey(String key) implements OfVat {}

@@ -31,8 +31,9 @@ record TopicRows(ObjectStore heap, long systemVat) {
      * A vat's entries of one topic, which have the numbers from {@code first} to just before {@code next}.
      *
      * @param since where its present stay begins in this kernel's log. Its pointers before that are from an earlier one.
+     * @param edition the log's, when an entry was last deleted
      */
-    record Head(long first, long next, long since) {
+    record Head(long first, long next, long since, long edition) {
         boolean isEmpty() {
             return first == next;
         }
@@ -67,7 +68,10 @@ record TopicRows(ObjectStore heap, long systemVat) {
         put(
                 vat,
                 key(HEAD, topic),
-                out -> out.number(head.first).number(head.next).number(head.since));
+                out -> out.number(head.first)
+                        .number(head.next)
+                        .number(head.since)
+                        .number(head.edition));
     }
 
     void removeHead(long vat, String topic) {
@@ -145,7 +149,7 @@ record TopicRows(ObjectStore heap, long systemVat) {
     }
 
     private static Head readHead(Decoder in) {
-        return new Head(in.number(), in.number(), in.number());
+        return new Head(in.number(), in.number(), in.number(), in.number());
     }
 
     private static Pointer pointerOf(SavedRow row) {

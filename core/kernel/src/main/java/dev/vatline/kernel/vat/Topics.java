@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A vat's entries of a topic have consecutive numbers, and only the oldest is ever deleted.
  *   <li>Each entry of a vat that is here has exactly one valid pointer, and those are in the entries' order.
  *   <li>An entry is deleted only when its valid pointer is before every subscriber's position, and there is a subscriber.
+ *   <li>No vat that is here has lost an entry by a newer list of subscribers than the log's edition.
  *   <li>A vat that has entries keeps its own row, even once it has ended.
  * </ul>
  */
@@ -98,11 +99,11 @@ public final class Topics implements TopicReader {
     public void emit(Actor actor, String topic, byte[] item) {
         long vat = actor.vat();
         TopicLog log = log(topic);
-        Head head = Objects.requireNonNullElse(rows.head(vat, topic), new Head(1, 1, log.end()));
+        Head head = Objects.requireNonNullElse(rows.head(vat, topic), new Head(1, 1, log.end(), 0));
         var id = new CallId(protocol.callIds.randomBits(), store.fresh(Names.Kind.OBJECT));
         long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
         rows.put(vat, topic, new TopicEntry("", head.next(), id, timeMillis, actor.requester(), item));
-        rows.put(vat, topic, new Head(head.first(), head.next() + 1, head.since()));
+        rows.put(vat, topic, new Head(head.first(), head.next() + 1, head.since(), head.edition()));
         append(topic, log, new Pointer(log.end(), 1, vat, head.next(), timeMillis));
     }
 
@@ -140,11 +141,13 @@ public final class Topics implements TopicReader {
     /** Offers all that a vat has brought. Some subscribers may have had it, but none has had a later entry without it. */
     public void arrive(long vat) {
         rows.heads(vat).forEach((topic, head) -> {
-            TopicLog log = log(topic);
-            rows.put(vat, topic, new Head(head.first(), head.next(), log.end()));
+            TopicLog log = log(topic).withEditionAtLeast(head.edition());
+            rows.put(vat, topic, new Head(head.first(), head.next(), log.end(), head.edition()));
             if (!head.isEmpty()) {
                 long timeMillis = rows.entry(vat, "", topic, head.first()).timeMillis();
                 append(topic, log, new Pointer(log.end(), head.next() - head.first(), vat, head.first(), timeMillis));
+            } else if (log.edition() > log(topic).edition()) {
+                rows.put(topic, log);
             }
         });
     }
@@ -187,7 +190,7 @@ public final class Topics implements TopicReader {
 
     /** Saves the subscribers' positions, and deletes some of what they have all passed. If more is left, the host is told again. */
     public void pass(Act.PassEntries act) {
-        TopicLog log = log(act.topic());
+        TopicLog log = log(act.topic()).withEditionAtLeast(act.edition());
         long least = act.positions().values().stream()
                 .mapToLong(ReadPosition::next)
                 .min()
@@ -195,8 +198,8 @@ public final class Topics implements TopicReader {
         if (least < log.start() || least > log.end()) {
             throw new IllegalStateException("a subscriber's position " + least + " is outside " + log);
         }
-        long start = least == log.start() ? least : trim(act.topic(), log.start(), least);
-        rows.put(act.topic(), new TopicLog(start, log.end(), act.positions(), act.wakesHost()));
+        long start = least == log.start() ? least : trim(act.topic(), log.start(), least, log.edition());
+        rows.put(act.topic(), new TopicLog(start, log.end(), act.positions(), log.edition(), act.wakesHost()));
         if (start < least) {
             tellHost(act.topic());
         }
@@ -220,7 +223,7 @@ public final class Topics implements TopicReader {
     }
 
     /** Returns how far it got. */
-    private long trim(String topic, long from, long to) {
+    private long trim(String topic, long from, long to, long edition) {
         long limit = Math.min(to, from + STEP_ENTRIES);
         long next = from;
         for (Pointer pointer : rows.pointers(topic, from, (int) (limit - from))) {
@@ -230,7 +233,7 @@ public final class Topics implements TopicReader {
             Head head = validHead(topic, pointer);
             long end = Math.min(head == null ? to : limit, pointer.end());
             if (head != null) {
-                removeEntries(topic, pointer.vat(), head, pointer.numberAt(next), pointer.numberAt(end));
+                removeEntries(topic, pointer.vat(), head, pointer.numberAt(next), pointer.numberAt(end), edition);
             }
             if (end == pointer.end()) {
                 rows.remove(topic, pointer);
@@ -240,14 +243,14 @@ public final class Topics implements TopicReader {
         return next;
     }
 
-    private void removeEntries(String topic, long vat, Head head, long from, long to) {
+    private void removeEntries(String topic, long vat, Head head, long from, long to, long edition) {
         if (from != head.first()) {
             throw new IllegalStateException("entry " + from + " of " + topic + " is not the oldest in " + head);
         }
         for (long number = from; number < to; number++) {
             rows.removeEntry(vat, topic, number);
         }
-        rows.put(vat, topic, new Head(to, head.next(), head.since()));
+        rows.put(vat, topic, new Head(to, head.next(), head.since(), edition));
         if (to == head.next() && !vats.isOpen(vat)) {
             vats.wake(vat);
         }
@@ -261,7 +264,7 @@ public final class Topics implements TopicReader {
 
     private void append(String topic, TopicLog log, Pointer pointer) {
         rows.put(topic, pointer);
-        rows.put(topic, new TopicLog(log.start(), pointer.end(), log.positions(), false));
+        rows.put(topic, new TopicLog(log.start(), pointer.end(), log.positions(), log.edition(), false));
         if (log.wakesHost()) {
             tellHost(topic);
         }

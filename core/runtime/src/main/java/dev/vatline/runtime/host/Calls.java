@@ -296,9 +296,9 @@ interface Calls {
         Promise<Void> setSubscription(String topic, String subscriber, boolean isWanted);
 
         /** Sends a kernel the topic's subscribers, now and whenever they change. */
-        Promise<Void> followTopic(String topic, int kernel);
+        Promise<Void> followTopic(String topic, int kernel, long leastEdition);
 
-        Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel);
+        Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel, long edition);
 
         /** At every shard. */
         Promise<List<FrontDesk.Subscription>> listSubscriptionsOfShard();
@@ -308,7 +308,7 @@ interface Calls {
         /** From its own kernel, which has entries that a subscriber waits for, or more to delete. */
         void offerEntries(String topic);
 
-        Promise<Void> setSubscribers(String topic, Set<String> subscribers);
+        Promise<Void> setSubscribers(String topic, Set<String> subscribers, long edition);
     }
 
     /** At the shard of a story's key, from cluster version 6. */

@@ -227,7 +227,7 @@ interface Steps {
     }
 
     interface OfSubscriptions {
-        Promise<Void> followTopic(String topic, int kernel);
+        Promise<Void> followTopic(String topic, int kernel, long leastEdition);
     }
 
     interface OfTopicFeeder {

@@ -14,8 +14,12 @@ import java.util.TreeSet;
  */
 record Subscriptions(Table<String, Listing> topics, Hosts hosts)
         implements Calls.OfSubscriptions, Steps.OfSubscriptions {
-    /** Who reads a topic, and the kernels that have a copy of that list. */
-    record Listing(Set<String> subscribers, Set<Integer> kernels) {}
+    /** Who reads a topic, and the kernels that have a copy of that list. Each change makes a later edition. */
+    record Listing(Set<String> subscribers, Set<Integer> kernels, long edition) {
+        Listing withEditionAtLeast(long least) {
+            return new Listing(subscribers, kernels, Math.max(edition, least));
+        }
+    }
 
     /** Each has a position in one row of every kernel, which every batch rewrites. */
     private static final int MOST_SUBSCRIBERS = 32;
@@ -37,26 +41,27 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
             // If this shard is abandoned, its heir has only the survivors' copies of the list.
             hosts.liveKernels().forEach(listing.kernels::add);
         }
-        return publish(topic, listing);
+        return publish(topic, listing.withEditionAtLeast(listing.edition + 1));
     }
 
     @Override
-    public Promise<Void> followTopic(String topic, int kernel) {
-        Listing listing = listing(topic);
+    public Promise<Void> followTopic(String topic, int kernel, long leastEdition) {
+        // An heir may not have heard of its lost shard's last edition.
+        Listing listing = listing(topic).withEditionAtLeast(leastEdition);
         listing.kernels.add(kernel);
         topics.put(topic, listing);
         // Until the last repair, an heir may have only some of its lost shard's list.
         return hosts.topology().isRepairing()
-                ? hosts.after(Relisting.REPAIR_POLL).followTopic(topic, kernel)
-                : hosts.at(kernel).setSubscribers(topic, listing.subscribers);
+                ? hosts.after(Relisting.REPAIR_POLL).followTopic(topic, kernel, leastEdition)
+                : hosts.at(kernel).setSubscribers(topic, listing.subscribers, listing.edition);
     }
 
     @Override
-    public Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel) {
+    public Promise<List<String>> inheritTopic(String topic, Set<String> subscribers, int kernel, long edition) {
         Listing listing = listing(topic);
         listing.subscribers.addAll(subscribers);
         topics.put(topic, listing);
-        var _ = followTopic(topic, kernel);
+        var _ = followTopic(topic, kernel, edition);
         return Promise.of(List.of());
     }
 
@@ -71,12 +76,12 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
         listing.kernels.removeIf(hosts.topology()::isAbandoned);
         topics.put(topic, listing);
         List<Promise<Void>> parts = listing.kernels.stream()
-                .map(kernel -> hosts.at(kernel).setSubscribers(topic, listing.subscribers))
+                .map(kernel -> hosts.at(kernel).setSubscribers(topic, listing.subscribers, listing.edition))
                 .toList();
         return hosts.after(parts).allKept(parts);
     }
 
     private Listing listing(String topic) {
-        return topics.getOrDefault(topic, new Listing(new TreeSet<>(), new TreeSet<>()));
+        return topics.getOrDefault(topic, new Listing(new TreeSet<>(), new TreeSet<>(), 0));
     }
 }

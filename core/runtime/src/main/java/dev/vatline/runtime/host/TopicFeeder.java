@@ -22,11 +22,12 @@ import java.util.TreeMap;
 
 /**
  * Gives one kernel's entries to each subscriber's service, one batch at a time. A position moves only when its batch has been answered,
- * so a subscriber never gets an entry before all earlier ones.
+ * so a subscriber never gets an entry before all earlier ones. A vat can arrive before the list of subscribers by which its older
+ * entries were deleted. Nothing is sent until that list is here, since a subscriber that it drops would get a gap.
  */
 record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
     /** For each of a topic's subscribers, the id of its batch that is under way, or {@link #IDLE}. */
-    record Readers(Map<String, Long> batches) {}
+    record Readers(Map<String, Long> batches, long edition) {}
 
     /** A batch that is under way, and the position after it. */
     record Sent(String topic, String subscriber, long id, long next) {}
@@ -43,17 +44,18 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     public void offerEntries(String topic) {
         Readers readers = topics.get(topic);
         if (readers == null && topic.equals(TurnNote.TOPIC)) {
-            readers = new Readers(new TreeMap<>(Map.of(HistoryIndex.NAME, IDLE)));
+            readers = new Readers(new TreeMap<>(Map.of(HistoryIndex.NAME, IDLE)), 0);
         } else if (readers == null) {
-            readers = new Readers(new TreeMap<>());
-            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel());
+            readers = new Readers(new TreeMap<>(), 0);
+            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel(), 0);
         }
         offer(topic, readers, Map.of());
     }
 
     @Override
-    public Promise<Void> setSubscribers(String topic, Set<String> subscribers) {
-        Readers readers = topics.getOrDefault(topic, new Readers(new TreeMap<>()));
+    public Promise<Void> setSubscribers(String topic, Set<String> subscribers, long edition) {
+        Readers earlier = topics.get(topic);
+        Readers readers = new Readers(earlier == null ? new TreeMap<>() : earlier.batches, edition);
         readers.batches.keySet().retainAll(subscribers);
         subscribers.forEach(subscriber -> readers.batches.putIfAbsent(subscriber, IDLE));
         offer(topic, readers, Map.of());
@@ -86,7 +88,10 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
             if (heir >= 0 && !topic.key().equals(TurnNote.TOPIC)) {
                 parts.add(hosts.at(heir)
                         .inheritTopic(
-                                topic.key(), Set.copyOf(topic.value().batches.keySet()), hosts.ownKernel()));
+                                topic.key(),
+                                Set.copyOf(topic.value().batches.keySet()),
+                                hosts.ownKernel(),
+                                topic.value().edition));
             }
         }
         return parts;
@@ -105,10 +110,11 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         Map<String, ReadPosition> positions = new TreeMap<>();
         long sentBytes = 0;
         boolean isAnyLeft = false;
+        boolean isOutdated = readers.edition < log.edition();
         for (Map.Entry<String, Long> batch : readers.batches.entrySet()) {
             ReadPosition position = moved.getOrDefault(batch.getKey(), log.positionOf(batch.getKey()));
             positions.put(batch.getKey(), position);
-            boolean isDue = batch.getValue() == IDLE && position.next() < log.end();
+            boolean isDue = !isOutdated && batch.getValue() == IDLE && position.next() < log.end();
             if (isDue && sentBytes < TURN_BYTES) {
                 TopicReader.Page page = kernel().read(topic, position.next());
                 sentBytes +=
@@ -120,9 +126,12 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         }
         if (isAnyLeft) {
             hosts.at(hosts.ownKernel()).offerEntries(topic);
+        } else if (isOutdated) {
+            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel(), log.edition());
         }
         topics.put(topic, readers);
-        hosts.scope().add(new Act.PassEntries(topic, positions, readers.batches.containsValue(IDLE)), 0);
+        boolean wakesHost = !isOutdated && readers.batches.containsValue(IDLE);
+        hosts.scope().add(new Act.PassEntries(topic, positions, readers.edition, wakesHost), 0);
     }
 
     /** Returns the batch's id. */
