@@ -68,3 +68,11 @@ A keyed POST also carries its holder as far as its key's shard, and into the ste
 ## Checks
 
 `EventTraffic` demands the true holder, key and directness on every entry, in the random runs. `EventRunsTest` shows that they fail if a step forgets its caller, if a vat's own call stays direct, or if a listed method's request loses it.
+
+## Second reading of the list of methods
+
+This was an independent reading, by a model. The list had only the methods that the program's own interfaces declare, or those of a library that mention the API. So a remote interface that inherited `get` from the JDK's `Supplier`,
+or a method from a library's plain interface, lost its caller, and `caller()` threw. Every interface that a program leads to is now read. `CallerUseTest` and `CallerCostTest` have the cases.
+
+It found no way to a wrong caller, since the list only ever drops one. By reading, one case is left: a kernel that answers a release's first question, is silent at its second, and meanwhile releases a plain program by a stale map.
+That program's methods are then not listed, and `caller()` throws behind it until it is released again, or `vatline callers --all-methods`.

@@ -206,3 +206,11 @@ So did a lane that was cut while it was a promise, and a client's lane of which 
 
 One history does let a later call run. A vat sends its only copy of a broken lane to one of its own objects. The vat has no entry for the lane while that message travels, so the label ends, and `service` then gives a new reference.
 That is a hand-over, and the known issue now names it. Holding the lane for one more flush would not end the case, since the message can wait for longer than the flush.
+
+## Fourth reading
+
+This independent reading, by a model, was of kin. It found no fault in it.
+
+- `LaneDisasterStormTest` has three vats call on five references each, while they and the service move, until a kernel is abandoned or the cluster is restored. No call ran out of order, or behind a lost one, and each had an answer. `abandon --renew` lets later calls run, as it does on one reference.
+- Two of 80 fresh random runs with lanes had a call overtake others before services' objects ceased to be slowed. Both pass with that change alone.
+- The two changed tests in `ServicesTest` and `StrayLanesTest` are stricter than before: each keeps a bystander, and also demands that the second reference breaks.

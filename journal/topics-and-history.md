@@ -31,6 +31,17 @@ The price is that each entry is also saved in the service's vat, and that a kern
 Subscribers are listed at the topic's shard, and not in the map. A node's map can be stale, and it would then delete entries that a new subscriber was promised. A kernel keeps everything until it has had the list.
 A topic with no subscriber keeps its entries for the same reason.
 
+**A list has an edition.** A random run gave a subscriber entries 4 and then 15, while it was being unsubscribed. One kernel had the new list, and had deleted 5 to 14. The vat then moved to a kernel that still had the old one.
+So a vat's head notes the edition by which its entries were last deleted, and a kernel that is given a later one than its own sends nothing of that topic until its list has caught up. That list is already on its way.
+
+| Option | Why not |
+|---|---|
+| Excuse a subscriber once `unsubscribe` has been asked for | It goes on applying entries meanwhile, for as long as any kernel is down. A batch with 5 to 14 could even come after 15. |
+| First stop sending everywhere, and only then delete | While one kernel is down, unsubscribing would free no vat's quota. |
+| Ask the shard for the list at each arrival | Every move would hold up the topic for a round trip, and for as long as the shard is down. |
+
+`UnsubscribingTest` gets 1 and 4 without the rule. The checker of the random runs is unchanged.
+
 ## History
 
 A recorded method puts a story's key beside the [caller](callers.md). The kernel, and not the program, emits a note of each turn under it, since a turn that fails has no acts. The topic's one subscriber files the notes at their key's shard.

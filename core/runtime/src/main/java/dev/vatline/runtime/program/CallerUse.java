@@ -72,7 +72,8 @@ public record CallerUse(boolean asks, Set<String> methods) {
 
     private static Stream<String> methodsInJdk(String name) {
         try {
-            return Stream.of(Class.forName(name.replace('/', '.'), false, ClassLoader.getPlatformClassLoader()).getMethods())
+            return Stream.of(Class.forName(name.replace('/', '.'), false, ClassLoader.getPlatformClassLoader())
+                            .getMethods())
                     .filter(method -> !method.accessFlags().contains(AccessFlag.STATIC))
                     .map(Method::getName);
         } catch (ClassNotFoundException _) {

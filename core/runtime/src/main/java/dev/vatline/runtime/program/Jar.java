@@ -169,12 +169,14 @@ public final class Jar {
 
     /** Those, and the libraries' interfaces that they lead to. Any may declare a remote method. */
     NavigableMap<String, ClassModel> classesOfVatsAndInterfaces() {
-        return classesOfVatsAnd(name -> libraries.model(name) instanceof ClassModel model && model.flags().has(AccessFlag.INTERFACE));
+        return classesOfVatsAnd(name -> libraries.model(name) instanceof ClassModel model
+                && model.flags().has(AccessFlag.INTERFACE));
     }
 
     private NavigableMap<String, ClassModel> classesOfVatsAnd(Predicate<String> isAlsoFollowed) {
         Set<String> own = programClasses().keySet();
-        return reachableClasses(name -> isAlsoFollowed.test(name) || (!ReviewedLibraries.has(name) && usesTheApi(name, own)));
+        return reachableClasses(
+                name -> isAlsoFollowed.test(name) || (!ReviewedLibraries.has(name) && usesTheApi(name, own)));
     }
 
     /** By itself, or by a class that it mentions, such as a remote interface. */
