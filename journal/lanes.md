@@ -212,5 +212,5 @@ That is a hand-over, and the known issue now names it. Holding the lane for one 
 This independent reading, by a model, was of kin. It found no fault in it.
 
 - `LaneDisasterStormTest` has three vats call on five references each, while they and the service move, until a kernel is abandoned or the cluster is restored. No call ran out of order, or behind a lost one, and each had an answer. `abandon --renew` lets later calls run, as it does on one reference.
-- Two of 80 fresh random runs with lanes had a call overtake others before services' objects ceased to be slowed. Both pass with that change alone.
+- Two of 80 fresh runs of `vatline sim --services` had a call overtake others before services' objects ceased to be slowed. Both pass with that change alone.
 - The two changed tests in `ServicesTest` and `StrayLanesTest` are stricter than before: each keeps a bystander, and also demands that the second reference breaks.

@@ -120,7 +120,8 @@ class LaneDisasterStormTest {
                     .restoring(backup)
                     .start();
             Map<String, Integer> before = new HashMap<>();
-            VATS.forEach(vat -> before.put(vat, storm.ran.getOrDefault(vat, Set.of()).size()));
+            VATS.forEach(
+                    vat -> before.put(vat, storm.ran.getOrDefault(vat, Set.of()).size()));
             storm.ran.clear();
 
             Map<String, Integer> calls = storm.finish(world);
@@ -129,7 +130,9 @@ class LaneDisasterStormTest {
                 Set<Integer> numbers = storm.ran.getOrDefault(vat, Set.of());
                 int first = numbers.stream().findFirst().orElse(0);
                 assertThat(first).as("seed %d, vat %s", seed, vat).isLessThanOrEqualTo(before.get(vat));
-                assertThat(numbers).as("seed %d, vat %s", seed, vat).containsExactlyElementsOf(range(first, calls.get(vat)));
+                assertThat(numbers)
+                        .as("seed %d, vat %s", seed, vat)
+                        .containsExactlyElementsOf(range(first, calls.get(vat)));
             }
         }
     }
@@ -154,14 +157,18 @@ class LaneDisasterStormTest {
         Storm(int seed) {
             this.seed = seed;
             dice = new SplittableRandom(seed);
-            site = new Site(World.plan().seed(seed).nodesPerRegion(1).replicas(1).start());
+            site = new Site(
+                    World.plan().seed(seed).nodesPerRegion(1).replicas(1).start());
             service = site.nameInShard(dice.nextInt(3));
             Client client = site.client;
             client.await(client.frontDesk()
                     .createService(service, ServicePolicy.DEFAULT, Optional.of(dice.nextBoolean() ? "east" : "south")));
             serve(client);
             for (String vat : VATS) {
-                vats.put(vat, client.await(client.create(vat, Holder.class, Blueprint.of(Holding.class).onKernel(dice.nextInt(3)))));
+                vats.put(
+                        vat,
+                        client.await(client.create(
+                                vat, Holder.class, Blueprint.of(Holding.class).onKernel(dice.nextInt(3)))));
             }
             for (int count = 0; count < REFERENCES; count++) {
                 for (String vat : VATS) {
@@ -195,7 +202,8 @@ class LaneDisasterStormTest {
 
         /** Has each surviving vat call on all its references, and returns how many calls each has made. */
         Map<String, Integer> finish(World world) {
-            Client client = world.clientProcess("checker", "east", options -> options).client();
+            Client client =
+                    world.clientProcess("checker", "east", options -> options).client();
             serve(client);
             world.run(Duration.ofSeconds(10));
             Map<String, Integer> calls = new HashMap<>();
@@ -209,7 +217,8 @@ class LaneDisasterStormTest {
             }
             world.run(Duration.ofMinutes(3));
             calls.keySet()
-                    .forEach(vat -> assertThat(client.await(client.lookup(vat, Holder.class).unanswered()))
+                    .forEach(vat -> assertThat(client.await(
+                                    client.lookup(vat, Holder.class).unanswered()))
                             .as("seed %d, calls of %s that have no answer", seed, vat)
                             .isZero());
             return calls;

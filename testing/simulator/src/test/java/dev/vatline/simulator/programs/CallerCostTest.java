@@ -107,7 +107,8 @@ class CallerCostTest {
                 interface Who extends Remote, java.util.function.Supplier<Promise<Caller>> {}
                 class Vat extends Durable<Void> implements Who { public Promise<Caller> get() { return Promise.of(caller()); } }""");
 
-        Asked vat = client.await(client.create("a", Asked.class, Blueprint.of("app.Vat").fromProgram("asks")));
+        Asked vat = client.await(
+                client.create("a", Asked.class, Blueprint.of("app.Vat").fromProgram("asks")));
 
         assertThat(client.await(vat.get())).isEqualTo(new Caller("admin", Optional.empty(), true));
     }

@@ -21,7 +21,11 @@ class UnsubscribingTest {
     /** Nodes find a way round a link that stays silent for much longer. */
     private static final Duration MOMENT = Duration.ofMillis(50);
 
-    private final World world = World.plan().nodesPerRegion(1).replicas(1).delays(Duration.ofMillis(1), Duration.ofMillis(1)).start();
+    private final World world = World.plan()
+            .nodesPerRegion(1)
+            .replicas(1)
+            .delays(Duration.ofMillis(1), Duration.ofMillis(1))
+            .start();
     private final Client client = world.client("east");
     private final String topic = nameInShard("topic", 2);
 
