@@ -38,8 +38,16 @@ public final class Kin {
         /** The same, of another member's object. */
         boolean followsUnnamed;
 
+        /** Whether it was broken when its holder renewed the lane. */
+        boolean hasOldBreak;
+
         void write(Encoder out) {
-            out.name(previous).name(next).flag(isReplaced).flag(hasUnnamed).flag(followsUnnamed);
+            out.name(previous)
+                    .name(next)
+                    .flag(isReplaced)
+                    .flag(hasUnnamed)
+                    .flag(followsUnnamed)
+                    .flag(hasOldBreak);
         }
 
         static Member read(Decoder in) {
@@ -49,6 +57,7 @@ public final class Kin {
             member.isReplaced = in.flag();
             member.hasUnnamed = in.flag();
             member.followsUnnamed = in.flag();
+            member.hasOldBreak = in.flag();
             return member;
         }
 
@@ -93,6 +102,7 @@ public final class Kin {
             link(find(holder, memberOf(last).previous), entry);
             link(entry, last);
         } else {
+            noteOldBreaks(holder, last);
             if (!handles.followsLoss(last)) {
                 takeFence(entry, last);
             }
@@ -119,15 +129,45 @@ public final class Kin {
         return sender;
     }
 
-    /** Comes before a call through an entry. One that is broken must not break those that have replaced it. */
+    /**
+     * Comes before a call through an entry. An idle one can break by itself, as when its way to its object is lost. No later call may
+     * run in this one's place, so its kin break too, unless they have been renewed since.
+     */
     void beforeSend(long holder, Entry entry) {
-        if (entry.member != null && breakOf(entry) == null) {
+        if (entry.member == null) {
+            return;
+        }
+        Outcome.Failure broken = breakOf(entry);
+        if (broken == null) {
+            entry.member.hasOldBreak = false;
             follow(holder, entry);
+        } else if (!entry.member.hasOldBreak && entry.member.next != Names.NONE) {
+            Entry last = Objects.requireNonNull(lastOf(holder, labelOf(entry)));
+            last.cut = last.cut == null ? broken : last.cut;
+        }
+    }
+
+    /** Comes before an entry is renewed. */
+    void beforeRenewal(long holder, Entry entry) {
+        if (entry.member == null) {
+            return;
+        }
+        Entry last = Objects.requireNonNull(lastOf(holder, labelOf(entry)));
+        if (breakOf(last) != null) {
+            noteOldBreaks(holder, last);
+        }
+        entry.member.hasOldBreak = false;
+        follow(holder, entry);
+    }
+
+    private void noteOldBreaks(long holder, Entry last) {
+        for (Entry entry = last; entry != null; entry = find(holder, memberOf(entry).previous)) {
+            memberOf(entry).hasOldBreak = breakOf(entry) != null;
         }
     }
 
     /** Has an entry follow all that its holder has sent to its kin, and break if that has. */
-    void follow(long holder, Entry entry) {
+    private void follow(long holder, Entry entry) {
         if (entry.member == null || entry.member.next == Names.NONE) {
             return;
         }

@@ -218,7 +218,7 @@ public final class Sending {
     public void renew(long vat, long reference) {
         Entry entry = clists.use(vat, reference);
         Entry direct = entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object) : entry;
-        clists.kin.follow(vat, direct);
+        clists.kin.beforeRenewal(vat, direct);
         entry.cut = null;
         direct.cut = null;
         clists.labels.noteBreak(vat, reference, null);

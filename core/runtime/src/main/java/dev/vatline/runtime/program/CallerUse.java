@@ -59,7 +59,7 @@ public record CallerUse(boolean asks, Set<String> methods) {
             }
         });
         return remote.stream()
-                .flatMap(name -> classes.get(name) instanceof ClassModel model ? methodsOf(model) : methodsInJdk(name))
+                .flatMap(name -> classes.containsKey(name) ? methodsOf(classes.get(name)) : methodsInJdk(name))
                 .collect(Collectors.toUnmodifiableSet());
     }
 

@@ -169,8 +169,8 @@ public final class Jar {
 
     /** Those, and the libraries' interfaces that they lead to. Any may declare a remote method. */
     NavigableMap<String, ClassModel> classesOfVatsAndInterfaces() {
-        return classesOfVatsAnd(name -> libraries.model(name) instanceof ClassModel model
-                && model.flags().has(AccessFlag.INTERFACE));
+        return classesOfVatsAnd(name -> Stream.ofNullable(libraries.model(name))
+                .anyMatch(model -> model.flags().has(AccessFlag.INTERFACE)));
     }
 
     private NavigableMap<String, ClassModel> classesOfVatsAnd(Predicate<String> isAlsoFollowed) {

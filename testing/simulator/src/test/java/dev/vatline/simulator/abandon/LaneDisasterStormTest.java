@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Vats call on several references to one lane, and move as its service does, until a kernel is abandoned or the cluster restored. */
 class LaneDisasterStormTest {
@@ -87,22 +89,14 @@ class LaneDisasterStormTest {
 
     @Test
     void noCallRunsOutOfOrderOrInThePlaceOfOneThatWasLostWithAKernel() {
-        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-            Storm storm = new Storm(seed);
-            World world = storm.site.world;
-            var _ = world.isolate("south");
-            world.run(Duration.ofMillis(storm.dice.nextInt(500)));
-            storm.site.loseTheSouth();
-            world.run(Duration.ofMillis(storm.dice.nextInt(500)));
-            storm.site.tools.start().run(false);
-            world.run(Duration.ofMillis(500));
-            storm.isOver = true;
-            storm.finish(world);
+        IntStream.range(FIRST_SEED, FIRST_SEED + SEEDS).forEach(LaneDisasterStormTest::abandonTheSouth);
+    }
 
-            storm.ran.forEach((vat, numbers) -> assertThat(numbers)
-                    .as("seed %d, vat %s", storm.seed, vat)
-                    .containsExactlyElementsOf(range(0, numbers.size())));
-        }
+    /** In these runs, the loss strands an idle reference and not the one that was called last. */
+    @ParameterizedTest
+    @ValueSource(ints = {127, 248, 465, 486})
+    void aCallOnAReferenceThatWasStrandedAloneBreaksItsKin(int seed) {
+        abandonTheSouth(seed);
     }
 
     @Test
@@ -135,6 +129,23 @@ class LaneDisasterStormTest {
                         .containsExactlyElementsOf(range(first, calls.get(vat)));
             }
         }
+    }
+
+    private static void abandonTheSouth(int seed) {
+        Storm storm = new Storm(seed);
+        World world = storm.site.world;
+        var _ = world.isolate("south");
+        world.run(Duration.ofMillis(storm.dice.nextInt(500)));
+        storm.site.loseTheSouth();
+        world.run(Duration.ofMillis(storm.dice.nextInt(500)));
+        storm.site.tools.start().run(false);
+        world.run(Duration.ofMillis(500));
+        storm.isOver = true;
+        storm.finish(world);
+
+        storm.ran.forEach((vat, numbers) -> assertThat(numbers)
+                .as("seed %d, vat %s", storm.seed, vat)
+                .containsExactlyElementsOf(range(0, numbers.size())));
     }
 
     private static List<Integer> range(int from, int to) {
