@@ -213,5 +213,6 @@ This independent reading, by a model, was of kin. It found one fault.
 
 - `LaneDisasterStormTest` has three vats call on five references each, while they and the service move, until a kernel is abandoned or the cluster is restored. In 4 of 400 runs that abandon, a call ran in the place of one that had failed. The loss had stranded an idle reference, and not the one that was called last.
   A call on a broken reference had no effect on its kin, lest it break a renewal. Now it breaks them, unless the reference was broken already when the lane was renewed. `abandon --renew` lets later calls run, as it does on one reference.
+- **Still open.** In one later run (seed 3168), two calls that were sent after the repair never had an answer, with or without that fix. They wait at their own kernel behind a splice whose close has not come. In another, `abandon` gave up after 20 surveys. Neither has been traced.
 - Two of 80 fresh runs of `vatline sim --services` had a call overtake others before services' objects ceased to be slowed. Both pass with that change alone.
 - The two changed tests in `ServicesTest` and `StrayLanesTest` are stricter than before: each keeps a bystander, and also demands that the second reference breaks.
