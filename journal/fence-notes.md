@@ -48,3 +48,24 @@ The entries that are left belong to hand-overs, which change a weight, and to re
 `FenceNotesTest` crashes and moves a sender whose frame cannot pass. In `AblationTest`, random runs break the order if a new leader ignores the notes, or if a noted entry may leave memory.
 45,702 fresh random runs of bare kernels at version 6 passed, and so did 649 of 650 on whole clusters. The other found [an older bug](cheaper-turns.md#a-bug-on-the-way).
 `PeakCostTest` now allows 5.3 writes in place of 6.1, and leaves the notes out with the other rows that each batch has.
+
+## Second reading
+
+This was an independent reading, by a model. It found no lost fence, so the notes stay.
+
+| Reader of entries | Why it is safe |
+|---|---|
+| Moves, kin, retirement and repairs | They read through the table. A move looks for changed entries before the seal leaves any out. |
+| Backups, restores, overrides and batches that are taken back | They keep or lose whole batches, and a note is a row of its batch. |
+| The survey of `abandon` | It is sent the notes, and applies them. |
+| Migrations | A row that one asks for is written, though it has not changed. |
+| The search for cycles | Its sieve also asks whether a host's entry follows any frame, which the argument above misses. A noted frame is still in its outbox or at a gate, and that keeps its object alive. |
+| Diagnosis and the reader of cuts | They use no fence. |
+
+One case is open, and was not reproduced. A row that names a merged kernel's number is no longer rewritten by a send. If its old fence names a kernel that is abandoned later, a reload could strand that reference needlessly.
+
+68,133 more fresh runs of bare kernels at version 6 passed, which makes over 100,000. Over three in ten had moves.
+A trial build compared entries in memory with their rows and notes after every fourth seal, through 37 runs of whole clusters with `--abandon` or `--moves` and 100 s of `sim ahead`.
+Of 560,000 comparisons, 47,000 were of noted entries. None differed, but for positions that were known to have passed.
+
+`PeakCostTest` is as strict as before. The notes that it leaves out are 0.05 writes a call, and its limit fell by 0.8.

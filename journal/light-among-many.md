@@ -115,3 +115,23 @@ So a backlog costs about an eighth at most, and nothing feeds on itself. A node 
 The cure is slack, which means fewer leaders on a loop, or cheaper calls. Flow control cannot give that, since the load's vats start work by their own timers.
 
 In that run a link's shared queue held up to 6 MiB from a thousand light vats. Nothing tells a neighbour from those.
+
+## Second reading
+
+This was an independent reading, by a model.
+
+**The let-off also costs a vat with a backlog.** Each waking flow earns an eighth of all work, so eight of them owe nothing. The level then rises only at its slowest, which is a quarter of each flow's share.
+This is what a backlog got of an equal share, in the queue alone, beside flows that had more work as soon as they ran out:
+
+| Waking flows | 4 | 8 | 50 | 1,000 |
+|---|---|---|---|---|
+| Without the let-off | 1.00 | 1.00 | 1.00 | 0.98 to 1.00 |
+| With it | 0.50 | 0.25 | 0.25 | 0.21 to 0.25 |
+
+It takes a kernel that those flows keep busy, and nothing starves. But the hottest vats are the ones with backlogs, so this may lengthen the main job's tail when a kernel is behind. That was not timed, and it is a known issue.
+One budget for all let-offs would end it, but a waking crowd would then use up the neighbour's part.
+
+**Seed 90, which depended on the cache, is harmless.** A row that has been read back mentions its blob in a form that is four bytes longer. That changed a vat's saved size, so the notes of sizes stayed for one more seal.
+That empty seal drew from the rig's dice, and so moved all that followed.
+
+The changes to grants and send queues were read, and nothing was found. They choose only when a frame leaves, and order comes from fences.

@@ -24,3 +24,5 @@ This was an independent reading, by a model.
 | The certainty of a 429 with a key | `UNKNOWN` is right. The port refuses before it looks the key up, so it cannot tell a first attempt from a retry whose answer was lost. Looking it up would cost the call that the rate is there to save. A batch counts as keyed. |
 | A worker whose holder has a rate | At 1 or 2 calls a second its heartbeats alone were over the rate, and an attempt of 8 s ended with "its worker's silence". Exchanges and flushes are no longer counted. |
 | The same, with other calls waiting in its session | The heartbeats waited behind those. A worker already had a second session, for uploads. It now also uses that when its last exchange is still unsaved at the next beat. Joining a service is not counted, or that session would wait too. |
+| Whether that second session can repeat or reorder an attempt | No. It offers no room and sends no report, so it gets no job and ends none. It only resets a worker's silence. |
+| Whether it dodges the rate | Calls on what `joinService` returns still count, but for exchanges. The joins themselves are free for any holder, as exchanges were, so a rate does not bound those two. |

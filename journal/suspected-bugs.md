@@ -12,7 +12,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
 | Services | Real runs with posts ended with 35 to 44 settled promises. They were taken for the nodes' own posters', but that was not checked. |
 | The random runs | Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch of runs, and not when it ran alone. It had a burst of audit copies, which has since been bounded. A seed should repeat exactly. |
-| The cache | With a trial change to the fair queue, the kernels' seed 90 ran one task a millisecond sooner with no cache than with a large one. Both runs kept every promise, and all tasks before it had the same effort. What else depends on the cache was not found. |
 | Long steps | [One row](bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |

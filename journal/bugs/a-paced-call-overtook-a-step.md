@@ -24,3 +24,5 @@ Now a step also skips the pace if a loss has broken its promise and others may h
 |---|---|
 | Can a call wait for ever, for a notice that is not there? | No. One place settles an entry that has waiters, and it queues the notice. That stays until the last waiter is told, and a settled entry gets no new one. |
 | Can a race that another promise has woken wait in the pace behind the call? | No. It stays a waiter of all its promises until it runs, so the call's promise wakes it again. |
+
+12,390 paced random runs passed with the agenda in a random order and slices that end at random. That shows little: with the first fix removed, 7,834 such runs passed too. Only the directed tests guard this rule.
