@@ -100,3 +100,8 @@ With only two nodes a region it did in 2 of 7, and never with six replicas, wher
 With the rules in place, 40 seeds of that test passed, and 30 of `ArchiveStormTest`. Six real nodes with six replicas, running ahead, were archived across a crash, and restored.
 
 `BackupIT` asserts all that it did, and `ConstructorWorkTest` only lost two expected failures. Of nine ordinary changes beside a constructor that starts work in a loop, one needs a vouch: a new constant of an enum whose constants it names.
+
+## The pieces, read again
+
+An independent reading, by a model, changed a real segment of 1,725 pieces in twelve ways. It was cut at a piece's end, emptied, extended or deleted, and pieces were dropped, doubled, exchanged or taken from another segment.
+`restore --check` refused each by the segment's name. `ArchiveIT` checks more than it did before the cipher changed, and nothing less.

@@ -21,7 +21,7 @@ Those marks miss a new meaning for the same bytes, so it also read the changes t
 | The log's entries `TENTATIVE` and `DECISION` | `BatchLog.of`, by the map's version |
 | The amendment `Pause`, and the metadata's `paused` | The map's leader refuses it at 5. |
 | The host's tables `trials` and `installedTrials`, and its calls `releaseTrial` and `installWithTrials` | `Reception` refuses a trial at 5, and a program with none has no row and gets the old `install`. |
-| The host's tables `rounds`, `roundMessages` and `stragglers`, its calls and steps about rounds, and the call `vat.migrate` | `Reception` refuses a round at 5. |
+| The host's tables `rounds`, `roundMessages`, `roundKeepers` and `stragglers`, its calls and steps about rounds, and the call `vat.migrate` | `Reception` refuses a round at 5. |
 | The requests `ReadLog`, `FindMark` and `Archived`, the step `PREPARE_MARKING` with its bare mark, and a node's file `archived` | `Archiver` refuses a cluster at 5. |
 | A kernel's header with more than 82 spaces | `Store`, by its version |
 | A log's packet that is compressed, tag 62 | `Channels.encode`, by the map's version |

@@ -36,3 +36,24 @@ An object whose migration throws is parked, as in any turn, and its vat's walk w
 
 The random runs that have [trials](trials.md) also have three rounds, each opened many times and moved by two requests at once. `VersionRunsTest` shows that they fail if both requests may call one page.
 `RoundsTest` counts migrations among all faults and moves, and `BadDeploymentIT` kills the command and follows the manual's guide.
+
+## Second reading
+
+An independent reading, by a model, found two faults.
+
+**A lost round called every vat again.** Its name was refused as a lost key is, so only until the key's lifetime had passed, or at once after `abandon --forget-keys`. Until then, new names of the lost shards were refused too,
+just when an operator has the most to mend.
+
+| Option | Verdict |
+|---|---|
+| Refuse every unknown name of a lost shard for good | A third of all names would be refused after the loss of one region, and all of them if it had every shard. |
+| The same, with an option to say that the name is new | A script would always give it. |
+| Each vat saves the rounds that it has had | A lost round could then go on. But it is a row for each vat and round, in a form that moves and adoption must know. |
+| **Every kernel saves the name, and the kernel that first kept it** | Chosen. A name changes its keeper only by `abandon`, and a retired kernel keeps its host. It costs a row in each kernel, and one round trip when a round begins. |
+
+**A token could call vats that it may not look up.** A deployer can reach them all by code, but `vats create` obeys the token's names, and a round's calls name its holder as their direct caller. Now a round obeys them too.
+
+`TrialsAndRoundsTest.aRoundThatWasLostDoesNotStartAgain` now expects `RoundLost`, and expects it after the keys are forgotten as well. The random runs abandon no kernel while they have rounds.
+
+On three real nodes that had come from 0.5.0, two commands took one round through 1,000 vats during a trial, a pause, a node's death and a kernel's retirement. Each vat was called once, and so it was after a restore to a cut at which 240 had been called.
+A walk migrated 30,000 objects of one vat once each in under 10 s, while the vat was moved.

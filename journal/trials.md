@@ -33,4 +33,12 @@ It cannot see a call that is put together from texts, or what another program pa
 
 `VersionTraffic` is in one random run of six that it can judge. It changes a program's trial all the time, while the vats call each other, move and are paused. Each turn must have the version of a change that was current between its call and its answer,
 and no vat may go back to an earlier change. `VersionRunsTest` shows that the runs fail if a trial covers no vat. They also fail if a moved vat forgets the trial that is staged, but only in a rare seed, so `TrialTest` aims at that.
-`CoexistenceTest` has 23 edits, of which 16 are refused.
+`CoexistenceTest` has 25 edits, of which 18 are refused.
+
+## Second reading
+
+An independent reading, by a model, found that the check missed two ways to make a vat with a constructor that the other version lacks: `Blueprint.of(getClass())` and `new Blueprint(...)`. Both are now refused, and `CoexistenceTest` has them.
+`vatline versions` showed a trial's version as unused, and now says that it runs.
+
+With real nodes of both releases, a trial and a round were refused until the raise, and changed nothing. After it, the commands of 0.5.0 called vats in a trial and ended one with `rollback`, but their `programs` does not show it.
+A trial held through moves, a retirement and a restore from an archive.

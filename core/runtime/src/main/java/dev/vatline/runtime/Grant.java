@@ -119,6 +119,10 @@ public record Grant(
         return matches(names, name);
     }
 
+    public boolean mayLookUpAll(String pattern) {
+        return coversPattern(names, pattern);
+    }
+
     /** Whether it allows all that another does. One that can administer does, since it can make any token. */
     public boolean covers(Grant other) {
         return administer()

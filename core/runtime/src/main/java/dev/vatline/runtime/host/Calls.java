@@ -254,6 +254,9 @@ interface Calls {
 
         /** At every shard. */
         Promise<List<RoundProgress>> listRoundsOfShard();
+
+        /** At every kernel. Returns the first keeper that it was told of. */
+        Promise<Integer> noteKeeperOfRound(String name, int kernel);
     }
 
     interface OfStoredVersions {

@@ -161,6 +161,10 @@ record Reception(
     public Promise<Void> openRound(RoundRequest request) {
         Host shard = shardOfRound(request.name(), Role.DEPLOY);
         Refusals.checkPatterns(List.of(request.vats()));
+        Grant grant = hosts.grant();
+        if (request.message().isPresent() && grant != null && !grant.mayLookUpAll(request.vats())) {
+            throw new Refusals.NotAllowed("this token may not look up " + request.vats());
+        }
         if (request.fingerprint().length() > KeyedCalls.KEY_CHARS) {
             throw new Refusal("a fingerprint has up to " + KeyedCalls.KEY_CHARS + " characters");
         }

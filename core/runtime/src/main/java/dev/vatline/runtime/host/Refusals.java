@@ -95,6 +95,13 @@ final class Refusals {
         }
     }
 
+    static final class RoundLost extends Refusal {
+        RoundLost(String name) {
+            super("the round " + name + " was lost with an abandoned kernel, and may have called any of its vats."
+                    + " Find out which, since a round with a new name calls them all");
+        }
+    }
+
     static final class ListOvertaken extends Refusal {
         ListOvertaken() {
             super("the list needed a second reading, which could show later changes: ask again");

@@ -22,6 +22,7 @@ import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +31,13 @@ import org.jspecify.annotations.Nullable;
  * no vat is called twice or passed over. A round goes on only when it is asked to, so its asker sets the pace, and stops it by falling silent.
  *
  * @param messages of the rounds that have vats left to call. One that migrates has none.
+ * @param keepers the kernel at which each round of the whole cluster began
  */
 record Rounds(
         Table<String, Round> rounds,
         Table<String, Packed> messages,
         Table<Callee, Straggler> stragglers,
-        LostKeys lost,
+        Table<String, Integer> keepers,
         Hosts hosts)
         implements Calls.OfRounds, Steps.OfRounds {
     record Round(String fingerprint, RoundProgress progress) {}
@@ -49,28 +51,42 @@ record Rounds(
     private static final int LONGEST_REASON_CHARS = 400;
     private static final Duration LIST_AGAIN = Duration.ofMillis(200);
 
+    /** A round that calls is first made known to every kernel, so that its name is not lost with this one. To migrate twice does no harm. */
     @Override
     public Promise<Void> openOwnRound(RoundRequest request) {
+        List<Promise<Integer>> told =
+                rounds.containsKey(request.name()) || request.message().isEmpty()
+                        ? List.of()
+                        : hosts.askEveryKernel(host -> host.noteKeeperOfRound(request.name(), hosts.ownKernel()));
+        return told.isEmpty() ? beginRound(request, told) : hosts.after(told).beginRound(request, told);
+    }
+
+    @Override
+    public Promise<Integer> noteKeeperOfRound(String name, int kernel) {
+        if (!keepers.containsKey(name)) {
+            keepers.put(name, kernel);
+        }
+        return Promise.of(Objects.requireNonNull(keepers.get(name)));
+    }
+
+    @Override
+    public Promise<Void> beginRound(RoundRequest request, List<Promise<Integer>> firstKeepers) {
+        if (firstKeepers.stream().anyMatch(keeper -> keeper.get() != hosts.ownKernel())) {
+            throw new Refusals.RoundLost(request.name());
+        }
         Round known = rounds.get(request.name());
         Optional<String> method = request.message().map(message -> Values.methodOf(message.unpack(hosts.scope())));
-        if (known != null) {
-            RoundProgress progress = known.progress;
-            if (!known.fingerprint.equals(request.fingerprint())
-                    || !progress.vats().equals(request.vats())
-                    || !progress.method().equals(method)) {
-                throw new Refusal(
-                        "the round %s began at %s with other vats or another call: repeat that, or choose a new name"
-                                .formatted(request.name(), progress.started()));
-            }
-            return Promise.done();
+        if (known == null) {
+            var progress = new RoundProgress(request.name(), request.vats(), method, hosts.now(), "", false, 0, 0, 0);
+            rounds.put(request.name(), new Round(request.fingerprint(), progress));
+            request.message().ifPresent(message -> messages.put(request.name(), message));
+        } else if (!known.fingerprint.equals(request.fingerprint())
+                || !known.progress.vats().equals(request.vats())
+                || !known.progress.method().equals(method)) {
+            throw new Refusal(
+                    "the round %s began at %s with other vats or another call: repeat that, or choose a new name"
+                            .formatted(request.name(), known.progress.started()));
         }
-        Refusal doubt = lost.refusalOfKey(new KeyedCalls.Key("", request.name()));
-        if (doubt != null) {
-            return Promise.failed(doubt);
-        }
-        var progress = new RoundProgress(request.name(), request.vats(), method, hosts.now(), "", false, 0, 0, 0);
-        rounds.put(request.name(), new Round(request.fingerprint(), progress));
-        request.message().ifPresent(message -> messages.put(request.name(), message));
         return Promise.done();
     }
 

@@ -9,11 +9,12 @@ import java.util.List;
 record RoundsJob(
         Table<String, Rounds.Round> rounds,
         Table<String, Packed> roundMessages,
-        Table<Rounds.Callee, RoundProgress.Straggler> stragglers) {
+        Table<Rounds.Callee, RoundProgress.Straggler> stragglers,
+        Table<String, Integer> roundKeepers) {
     static final List<Parts.Maker<?>> PARTS = List.of(new Parts.Maker<>(Rounds.class, RoundsJob::part));
 
     private static Rounds part(Parts parts) {
         RoundsJob job = parts.of(RoundsJob.class);
-        return new Rounds(job.rounds, job.roundMessages, job.stragglers, KeysJob.lost(parts), parts.hosts);
+        return new Rounds(job.rounds, job.roundMessages, job.stragglers, job.roundKeepers, parts.hosts);
     }
 }

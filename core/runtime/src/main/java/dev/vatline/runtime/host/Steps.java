@@ -13,6 +13,7 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.RoundProgress;
+import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.values.directory.TrialRequest;
 import java.util.List;
 import java.util.Map;
@@ -194,6 +195,8 @@ interface Steps {
     }
 
     interface OfRounds {
+        Promise<Void> beginRound(RoundRequest request, List<Promise<Integer>> firstKeepers);
+
         Promise<RoundProgress> listAgain(String name, int count);
 
         Promise<RoundProgress> callPage(String name, String after, int count, Promise<List<Directory.Entry>> page);

@@ -4,6 +4,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
 import dev.vatline.values.directory.ProgramVersion;
+import dev.vatline.values.directory.Trial;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -104,9 +105,14 @@ record StoredVersions(
 
     private List<ProgramVersion> stored(String program, Registration at) {
         Set<Integer> gone = droppedOf(program);
+        int tried = trials.getOrDefault(program, Trials.NONE)
+                .now()
+                .map(Trial::version)
+                .orElse(at.current());
         return IntStream.rangeClosed(1, at.digests().size())
                 .filter(version -> !gone.contains(version))
-                .mapToObj(it -> new ProgramVersion(it, at.digest(it), it == at.current(), it == at.previous()))
+                .mapToObj(it ->
+                        new ProgramVersion(it, at.digest(it), it == at.current() || it == tried, it == at.previous()))
                 .toList();
     }
 

@@ -8,9 +8,11 @@ import dev.vatline.values.RemoteType;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.InterfaceMethodRefEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -132,6 +134,7 @@ public final class Coexistence {
         private final Set<String> classLiterals = new HashSet<>();
         private boolean makesVatsByClass;
         private boolean makesVatsByName;
+        private boolean asksForClasses;
 
         Mentions(Jar jar) {
             jar.classesOfVats().values().forEach(this::add);
@@ -152,10 +155,12 @@ public final class Coexistence {
                     interfaceMethods.add(call.name().stringValue());
                 } else if (entry instanceof MethodRefEntry call
                         && call.owner().name().equalsString(BLUEPRINT)
-                        && call.name().equalsString("of")) {
+                        && (call.name().equalsString("of") || call.name().equalsString(ConstantDescs.INIT_NAME))) {
                     boolean isByName = call.type().stringValue().startsWith("(" + String.class.descriptorString());
                     makesVatsByName |= isByName;
                     makesVatsByClass |= !isByName;
+                } else if (entry instanceof MemberRefEntry call && call.name().equalsString("getClass")) {
+                    asksForClasses = true;
                 }
             }
             model.methods().stream()
@@ -170,7 +175,7 @@ public final class Coexistence {
         }
 
         boolean mayMakeVatOf(Class<?> type) {
-            return makesVatsByName || (makesVatsByClass && classLiterals.contains(type.getName()));
+            return makesVatsByName || (makesVatsByClass && (asksForClasses || classLiterals.contains(type.getName())));
         }
     }
 }

@@ -74,7 +74,25 @@ class TrialsAndRoundsTest {
 
         site.abandonTheSouth();
 
-        assertThat(site.failureOf(client.frontDesk().openRound(request))).isEqualTo("KeyLost");
+        assertThat(site.failureOf(client.frontDesk().openRound(request))).isEqualTo("RoundLost");
+        client.await(client.frontDesk().forgetLostKeys());
+        assertThat(site.failureOf(client.frontDesk().openRound(request))).isEqualTo("RoundLost");
+    }
+
+    @Test
+    void aNewRoundCanBeginAtOnceInALostShard() {
+        List<Teller> tellers = deploy(site.nameInShard(0), 0, 1);
+        String round = site.nameInShard(2);
+        site.abandonTheSouth();
+
+        RoundRequest request = Rounds.calling(client, round, "a*", "mark", "once");
+        List.of(client.frontDesk().openRound(request), client.frontDesk().openRound(request))
+                .forEach(client::await);
+        client.await(client.frontDesk().advanceRound(round, 10));
+        site.world.settle();
+
+        assertThat(tellers)
+                .allSatisfy(it -> assertThat(client.await(it.marks())).containsExactly("once"));
     }
 
     private List<Teller> deploy(String program, Integer... kernels) {

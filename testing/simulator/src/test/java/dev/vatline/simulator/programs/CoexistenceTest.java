@@ -77,7 +77,10 @@ class CoexistenceTest {
                 NEW_METHOD
                         + " ~ /*code*/ -> List.of(peer).forEach(Books::audit); | app.Vat.audit(), and its code calls",
                 NEW_CLASS + " ~ /*code*/ -> Blueprint.of(Extra.class); | the constructor app.Extra()",
-                NEW_CLASS + " ~ /*code*/ -> Blueprint.of(vatName()); | the constructor app.Extra()"
+                NEW_CLASS + " ~ /*code*/ -> Blueprint.of(vatName()); | the constructor app.Extra()",
+                "/*member*/ -> Vat() {} Vat(int size) {} ~ /*code*/ -> Blueprint.of(getClass(), 1); | the constructor app.Vat(",
+                NEW_CLASS
+                        + " ~ /*code*/ -> new Blueprint(vatName(), List.of(), null, null); | the constructor app.Extra()"
             })
     void whatOneVersionCouldSendToTheOtherMayNotDiffer(String edits, String reason) {
         assertThat(refusal(edits).orElseThrow()).contains("could not read each other's messages", reason);

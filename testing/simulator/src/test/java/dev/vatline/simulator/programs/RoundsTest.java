@@ -10,8 +10,13 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.platform.wire.TokenKey;
+import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.Rounds;
@@ -168,6 +173,26 @@ class RoundsTest {
         assertThatThrownBy(() -> finish("other")).hasMessageContaining("there is no round");
         start(World.plan().regions("east").clusterVersion(Versions.V5));
         assertThatThrownBy(() -> open(Rounds.migrating("m", "*"))).hasMessageContaining("need cluster version 6");
+    }
+
+    @Test
+    void aNarrowTokenCallsOnlyItsOwnVats() {
+        start(World.plan().regions("east"));
+        accounts(12);
+        String secret = TokenKey.PREFIX + "ann";
+        var grant = new Grant("ann", List.of(Role.DEPLOY), List.of("a1*"), Grant.ALL);
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(new MetadataChange.Issue(new Token("ann", Tokens.digest(secret), grant)))));
+        client = world.clientProcess("ann", "east", options -> options.withToken(secret))
+                .client();
+
+        for (String vats : List.of("a*", "a2")) {
+            assertThatThrownBy(() -> open(Rounds.calling(client, "wide", vats, "charge", 7)))
+                    .hasMessageContaining("this token may not look up " + vats);
+        }
+        open(Rounds.migrating("all", "*"));
+        open(Rounds.calling(client, "own", "a1*", "charge", 7));
+        assertThat(finish("own").succeeded()).isEqualTo(3);
     }
 
     @Test

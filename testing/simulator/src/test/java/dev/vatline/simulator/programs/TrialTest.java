@@ -65,6 +65,9 @@ class TrialTest {
     void aRollbackEndsATrialAndLeavesTheOtherVatsAsTheyAre() {
         client.await(all(2, Intent.UPGRADE));
         client.await(only(3, "a*"));
+        assertThat(client.await(client.frontDesk().versions(PROGRAM)))
+                .map(ProgramVersion::running)
+                .containsExactly(false, true, true);
 
         assertThat(client.await(rollBack()).trial()).isEmpty();
 
