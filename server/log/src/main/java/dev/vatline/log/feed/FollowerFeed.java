@@ -41,6 +41,7 @@ public final class FollowerFeed {
     private final Source source;
     private final Log log;
     private final FollowerProgress follower;
+    private final Runnable afterGathering;
     private @Nullable SnapshotSender snapshot;
     private long sentNanos;
     private long indexAtTick;
@@ -50,10 +51,12 @@ public final class FollowerFeed {
     private boolean wasCutShort;
     private boolean isClosed;
 
-    public FollowerFeed(Source source, FollowerProgress follower) {
+    /** @param afterGathering runs when this feed's own timer may have sent entries */
+    public FollowerFeed(Source source, FollowerProgress follower, Runnable afterGathering) {
         this.source = source;
         this.log = source.writer.log();
         this.follower = follower;
+        this.afterGathering = afterGathering;
         this.sentNanos = source.scope.nowNanos();
     }
 
@@ -155,6 +158,7 @@ public final class FollowerFeed {
             source.scope.schedule(Math.min(waitNanos, LOOK_NANOS), () -> {
                 isGathering = false;
                 send();
+                afterGathering.run();
             });
         }
     }
