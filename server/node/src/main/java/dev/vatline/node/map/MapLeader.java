@@ -184,7 +184,11 @@ public final class MapLeader {
     public void elected(int term, boolean isFirst, int wholeSinceTerm) {
         doubts.elected(term, wholeSinceTerm, latest.map().kernels().size());
         mayBeOld = isFirst;
-        lost.elected(term, isFirst && !records.isNew());
+        boolean mayHaveGoneBack = isFirst && !records.isNew();
+        lost.elected(term, mayHaveGoneBack);
+        if (mayHaveGoneBack) {
+            doubts.doubtAll(latest.map().kernels().size());
+        }
         // A group that has been overridden at some time, and has no records, may have lost them.
         if (records.isNew() && Replica.isOverrideBetween(0, term)) {
             records.presumeBegun(latest.map().kernels().size());

@@ -28,11 +28,14 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -393,6 +396,37 @@ class RunAheadTest {
     }
 
     @Test
+    void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        List<SimulatedNode> keepers = holdersOf(0);
+        List<SimulatedNode> doomed = holdersOf(4);
+        Map<SimulatedNode, SimulatedDisk.Image> copies = new HashMap<>();
+        assertThat(runsATurnAgain(0, hostsOf(5), () -> keepers.forEach(node -> copies.put(node, node.saveDisk()))))
+                .isTrue();
+        doomed.forEach(SimulatedNode::destroy);
+        keepers.forEach(node -> node.restoreDisk(copies.get(node)));
+        keepers.forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(15));
+        abandonKernel4(doomed);
+
+        Promise<Integer> visits = neighbour.visits();
+
+        assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
+        assertThat(reportOf(5).problem()).contains("--keep-unsure-calls");
+    }
+
+    @Test
+    void aKernelThatIsLostLongAfterTheMapsRestartStopsNoNeighbour() {
+        List<SimulatedNode> keepers = holdersOf(0);
+        keepers.forEach(SimulatedNode::losePower);
+        keepers.forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(15));
+
+        assertALostKernelStopsNoNeighbour();
+    }
+
+    @Test
     void aNeighbourThatCannotDecideALostBatchMayBeAbandonedToo() {
         var _ = loseTheMapsRecord();
         world.run(Duration.ofSeconds(3));
@@ -420,6 +454,11 @@ class RunAheadTest {
         SimulatedNode keeper = world.node("south-0");
         keeper.crash();
         goOnFrom(keeper, List.of(ClusterMetadata.KEEPERS, 0, 3, 6));
+
+        assertALostKernelStopsNoNeighbour();
+    }
+
+    private void assertALostKernelStopsNoNeighbour() {
         Client caller = westernClientOn(4);
         Station sender = caller.await(caller.lookup("station-4", Station.class));
         List<Station> rest = List.of(create(caller, "neighbour", 5));
