@@ -37,7 +37,6 @@ public final class ControlPath implements Channels.Events {
     private final Self self;
     private final Channels channels;
     private final LifeChecks checks;
-    private final Lookouts lookouts;
     private final Culprits culprits;
     private final BiConsumer<Sender, PeerMessage.ForGroup> replicas;
     private final List<Watched> watched = new ArrayList<>();
@@ -60,7 +59,6 @@ public final class ControlPath implements Channels.Events {
         this.replicas = replicas;
         channels = new Channels(loop, 0, self, incarnations, dialer, random, this, false);
         checks = new LifeChecks(loop, self, channels, this::witnessesOf);
-        lookouts = new Lookouts(loop, self, channels);
     }
 
     public Channels channels() {
@@ -92,12 +90,9 @@ public final class ControlPath implements Channels.Events {
         loop.execute(() -> channels.send(node, Lane.CONTROL, message, false));
     }
 
-    /** Runs {@code ifSilent} on this path's loop, if a node gives no sign of life in time. Any loop may call it. */
+    /** Runs {@code ifSilent} on this path's loop, if a node of this region gives no sign of life in time. Any loop may call it. */
     void probe(int node, long lateMillis, Runnable ifSilent) {
-        loop.execute(() -> {
-            checks.ask(node, lateMillis, ifSilent);
-            lookouts.ask(node, lateMillis, ifSilent);
-        });
+        loop.execute(() -> checks.ask(node, lateMillis, ifSilent));
     }
 
     @Override
@@ -105,13 +100,6 @@ public final class ControlPath implements Channels.Events {
         checks.heard(sender.node());
         if (message instanceof PeerMessage.Here) {
             checks.answered(sender.node());
-        }
-        if (message instanceof PeerMessage.Suspicion(long question, int node, long lateMillis)
-                && node < self.map().nodes().size()) {
-            checks.ask(node, Math.max(0, lateMillis), () -> sender.reply(new PeerMessage.Silence(question)));
-        }
-        if (message instanceof PeerMessage.Silence verdict) {
-            lookouts.take(verdict);
         }
         if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
             sender.reply(new PeerMessage.Excuse(excuse.group(), false));
@@ -138,7 +126,6 @@ public final class ControlPath implements Channels.Events {
         });
         followMetadata();
         seats.forEach(seat -> seat.holders().forEach(holder -> channels.warm(holder, Lane.CONTROL)));
-        lookouts.tick();
         culprits.tick(PeerPolicy.TICK_NANOS / 1_000_000)
                 .forEach(culprit -> announce(new PeerMessage.Accusation(culprit)));
         culprits.dismissals().forEach(id -> announce(new PeerMessage.Dismissal(id)));
@@ -196,7 +183,6 @@ public final class ControlPath implements Channels.Events {
             seats = metadata.seats().stream()
                     .filter(seat -> seat.holders().contains(self.id()))
                     .toList();
-            lookouts.follow(metadata, seats);
             channels.metadataChanged();
         }
     }

@@ -238,12 +238,6 @@ public sealed interface PeerMessage {
     /** One copy of a packet came much later than the other: this path is losing packets. */
     record Lossy() implements Occasional {}
 
-    /** Asks one of the {@link Lookouts} to check its neighbour, whose packet is overdue by so long. */
-    record Suspicion(long question, int node, long lateMillis) implements Occasional {}
-
-    /** That neighbour has given no sign of life. Otherwise there is no answer. */
-    record Silence(long question) implements Occasional {}
-
     /** Asks a neighbour to be a funnel for the sender, which gets this many packets. */
     record Enlist(int packetsPerSecond) implements Occasional {}
 

@@ -85,19 +85,18 @@ class DeputiesTest {
 
     @ParameterizedTest
     @CsvSource({"3", "6"})
-    void aSilentLeaderIsReplacedOnItsNeighboursWord(int replicas) {
+    void aLeaderWhoseMachineStallsForHalfASecondIsKept(int replicas) {
         World world = start(replicas, 1);
-        int kernel = NODES + 1;
         Traffic traffic = new Traffic(world);
-        SimulatedNode silent = world.leaderOf(kernel);
+        List<Integer> terms = terms(world);
+        SimulatedNode stalled = world.leaderOf(NODES + 1);
 
-        silent.pause();
-
-        assertThat(world.runUntil(
-                        () -> servers(world, kernel).anyMatch(node -> !node.equals(silent)), Duration.ofMillis(1100)))
-                .isTrue();
-        silent.resume();
+        stalled.pause();
+        world.run(Duration.ofMillis(600));
+        stalled.resume();
         traffic.finish();
+
+        assertThat(terms(world)).isEqualTo(terms);
     }
 
     @Test
