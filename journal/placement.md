@@ -136,3 +136,21 @@ So while any node rests, a follower leaves for under 1.5 times the mean only if 
 Applied at all times, the first rule left a doubled cluster of 1,200 nodes uneven.
 
 The map's leader keeps the rests in memory, so a new one tries each starved machine once more. Reading stolen time from the system would not help, since an idle guest has little stolen.
+
+### Second reading
+
+An independent reading, by a model, sorted the logged moves of two runs on 495 machines by the rule that would now stop them. It takes the logged figures as they were, so it does not show what would have moved instead.
+
+| Moves | First run | Second |
+|---|---|---|
+| All | 312 | 140 |
+| For the counts: stopped while a node rests, if the group has work | 80 | 7 |
+| Followers, from a loop under half full and under 1.5 times the mean: stopped | 31 | 36 |
+| Followers, from a loop under half full and over that | 56 | 25 |
+| Followers, from a fuller loop | 25 | 30 |
+| Leaders, for load | 10 | 3 |
+| Off slow machines | 110 | 39 |
+
+The fourth row had reasons such as 26% against a mean of 9%. Calls hardly wait in such a loop, so now a follower stays there too while any node rests. The model showed the same moves, and `PlacementByLoadTest` has them.
+
+Nearly half of the moves remain, most of them off slow machines. In the first run, 20 of those left a machine that had just been given a lead. In a large cluster some node nearly always rests, so a new node there gets working groups only through the rules for load.

@@ -124,9 +124,10 @@ public final class Balancer {
     private Stream<Shift> shifts(ReplicaSet seat, Slot source) {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != ClusterMetadata.KEEPERS;
-        boolean isPressing = leads || table.slowness(from) > 1 || table.sureLoad(source) > HOT * table.mean(source);
-        // Where machines are being starved, small differences are noise.
-        double leastLoad = isPressing || !table.hasRestingNodes() ? LEAST_LOAD_FOR_A_COPY : StepPrice.BUSY_SHARE;
+        boolean gainsMuch = leads || table.slowness(from) > 1;
+        boolean isPressing = gainsMuch || table.sureLoad(source) > HOT * table.mean(source);
+        // Where machines are being starved, a copy costs more than a follower does on a loop that has time to spare.
+        double leastLoad = gainsMuch || !table.hasRestingNodes() ? LEAST_LOAD_FOR_A_COPY : StepPrice.BUSY_SHARE;
         boolean mayCopy = table.load(source) >= leastLoad
                 && copiesByRegion.getOrDefault(regionOf(from), 0) * NODES_PER_COPY
                         < table.regionOf(from).size()

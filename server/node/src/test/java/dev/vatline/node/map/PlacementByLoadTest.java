@@ -204,6 +204,18 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void noFollowerIsCopiedOffALoopThatIsMostlyIdleWhileSlowNodesAreRelieved() {
+        ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 1), 40, 1);
+        cluster.work = _ -> 0.04;
+        cluster.run(60);
+        cluster.stalledPercent.put(2, 60);
+        cluster.run(90);
+        cluster.work = kernel -> kernel % 10 == 5 ? 0.25 : 0.04;
+
+        assertThat(cluster.run(120)).isEmpty();
+    }
+
+    @Test
     void aSmallRegionMakesOneCopyAtATime() {
         ModelCluster cluster = new ModelCluster(new Layout(3, Placement.SPREAD, 2), 10, 1);
         cluster.work = _ -> 0.1;
