@@ -39,14 +39,18 @@ final class GateStorm {
 
     private boolean mayHarm;
     private long mendingNanos;
+    private boolean hasBegunJointStep;
 
     GateStorm(long seed) {
         this(seed, seed % 5 == 0 ? 1 : 3, seed % 5 == 1);
     }
 
     private GateStorm(long seed, int replicas, boolean isSpread) {
+        this(seed, replicas, Math.max(replicas, 3), isSpread);
+    }
+
+    private GateStorm(long seed, int replicas, int most, boolean isSpread) {
         random = new SplittableRandom(seed);
-        int most = Math.max(replicas, 3);
         group = new Group(random.nextLong(), replicas, most + (isSpread ? 3 : 1 + random.nextInt(2)), LogTuning.TINY);
         if (isSpread) {
             group.dealToRegions(3);
@@ -57,8 +61,12 @@ final class GateStorm {
         group.tap = (link, packet) -> {
             Message message = Packets.decode(packet);
             commits.sent(message);
+            Members members = changedMembers(message);
+            if (members != null && members.isGrowing() && !hasBegunJointStep) {
+                hasBegunJointStep = true;
+                aim = 0.7;
+            }
             if (isTurningPoint(message) && random.nextDouble() < aim) {
-                Members members = changedMembers(message);
                 if (random.nextBoolean() && members != null) {
                     tellOnlyTheNewest(link.getFirst(), members);
                 } else {
@@ -70,6 +78,35 @@ final class GateStorm {
 
     static GateStorm ofSix(long seed) {
         return new GateStorm(seed, 6, seed % 2 == 1);
+    }
+
+    static GateStorm ofThreeThatGrow(long seed) {
+        return new GateStorm(seed, 3, 6, seed % 2 == 1);
+    }
+
+    /** Faults begin as three votes become five. Then either one disk may forget, or operators override on both sides of a cut. */
+    void runJointStep() {
+        heal();
+        group.machines.forEach(this::copyDisk);
+        boolean hasOperators = random.nextBoolean();
+        mayHarm = !hasOperators;
+        keepers.growTo(6);
+        for (int millis = 0; !hasBegunJointStep; millis++) {
+            if (millis == 30_000) {
+                throw new AssertionError("the joint step never began:\n" + group);
+            }
+            load(1);
+        }
+        if (random.nextBoolean()) {
+            group.machines.forEach(this::copyDisk);
+        }
+        load(1 + random.nextInt(random.nextBoolean() ? 20 : 3000));
+        if (hasOperators) {
+            overrideAcrossACut();
+        } else {
+            anyFaults();
+        }
+        heal();
     }
 
     void run() {
@@ -104,7 +141,8 @@ final class GateStorm {
             if (group.wanted.size() == 1 && random.nextBoolean()) {
                 growUnderFaults();
             } else {
-                overrideBothSides();
+                anyFaults();
+                overrideAcrossACut();
             }
             heal();
         }
@@ -125,9 +163,8 @@ final class GateStorm {
         anyFaults();
     }
 
-    /** After any faults, a disk may be destroyed and the nodes are cut in two. The ledger allows no loss and no second history. */
-    private void overrideBothSides() {
-        anyFaults();
+    /** A disk may be destroyed, and the nodes are cut in two. The ledger allows no loss and no second history. */
+    private void overrideAcrossACut() {
         aim = 0;
         List<Integer> destroyed = new ArrayList<>();
         if (group.wanted.size() > 1 && random.nextBoolean()) {
