@@ -85,3 +85,8 @@ They were not timed again.
 
 A model that had not written this compared the tests. The old one slowed the **leader's** disk by 20 ms, and demanded that a small region still run ahead. No new test did either, so
 `HeadStartTest.aLeadersDiskThatLagsALittle*` now does. Its client moved to a kernel with no replica on the slowed machines, since the way in was slowed too. All four tests fail with no head start.
+
+## A best time below the round trip
+
+A follower's feed also sends entries from a timer of its own, and such a batch was stamped only at the leader's next commit. Its follower's best time then came out as low as 68 ms, on a round trip of 80, and every other batch seemed up to 14 ms late.
+With a sync gap of 16 ms that added 51 ms to `near`, and `SharedWritesTest` failed. With the stamp taken at the sending it adds 25, which is the same as with no head start. That timer also runs without a gap, whenever two packets are in flight. What it cost real nodes was not measured.

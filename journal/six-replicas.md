@@ -121,7 +121,11 @@ Every order of single changes passes through four, and so does any that shares v
 The next entry only lifts that mark. A group that has just one learner ready stays at three. `SixStorm` loses commits without the old majority, and `LossOfKeepersTest` now allows no override at any moment of growth.
 
 Seed 5037597 of those storms found an older gap. A group that had grown was called healthy up to a tick before its votes were fixed, and two losses and a power cut just then stopped it. Its followers now count as behind until the mark has committed.
-That was the only failure in about 70,000 fresh storms, and 68,000 more after its fix had none. Nobody else has read the joint step yet.
+That was the only failure in about 70,000 fresh storms, and 68,000 more after its fix had none.
+
+An independent reading of the joint step, by a model, found no fault. The gate and an override count the first three as former voters until the entry is known to have committed. No follower releases packets while the mark stands, and only a cluster at version 6 wants six.
+No storm had crossed the step with overrides, so `JointStepStormTest` begins its faults at that entry: aimed cuts, power cuts, an old or empty disk, or operators on both sides of a cut.
+`LossOfKeepersTest` is stricter than it was.
 
 **A wrong answer, [since ended](doubted-lists.md).** It is no case for the failure model, since it is silent and a neighbour could refuse to guess. If the map loses commits while a kernel that ran ahead is destroyed, nobody is left who knows which batches it took back, and a neighbour keeps one.
 That is so with three keepers too. The neighbour's disk and the map look just as they would if the batch had committed, when it must be kept.

@@ -413,7 +413,8 @@ class RunAheadTest {
         Promise<Integer> visits = neighbour.visits();
 
         assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
-        assertThat(reportOf(5).problem()).contains("--keep-unsure-calls");
+        assertThatThrownBy(() -> new SimulatedSalvage(world, "east").start().run(false))
+                .hasMessageContainingAll("kernel 5", "--keep-unsure-calls");
     }
 
     @Test
