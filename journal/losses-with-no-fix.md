@@ -33,6 +33,16 @@ A node is added to a cluster of one, and the first's folder is copied before the
 Both folders are the same in both. The kernels must serve in the first, and not in the second. They stop once the volume is mounted.
 0.4.0 neither records folders nor shows them, so the same holds for a copy that it wrote, and for a witness that runs it.
 
+## Folders from before the map's first change
+
+A release before 0.4.0 founded the cluster, so its first token comes from the configuration. The folders of the map's nodes are copied. Later those nodes start on the copies, while all others are down.
+
+1. The map never changed.
+2. In between, the first token was revoked.
+
+The running nodes have the same folders and configurations in both, and get no packet from the rest. They must take that token in the first, since it may be the only one, and refuse it in the second.
+This pair was written by an independent reader, a model, who agrees that the case belongs in the failure model. No test was run for it.
+
 ## Two lost disks of three
 
 Replica C is down. Then the disks of A and B are destroyed, and C returns.
