@@ -187,7 +187,8 @@ public final class MapLeader {
         boolean mayHaveGoneBack = isFirst && !records.isNew();
         lost.elected(term, mayHaveGoneBack);
         if (mayHaveGoneBack) {
-            doubts.doubtAll(latest.map().kernels().size());
+            // A log that has a kernel's abandonment has its last list too.
+            doubts.doubt(latest.map().liveKernels());
         }
         // A group that has been overridden at some time, and has no records, may have lost them.
         if (records.isNew() && Replica.isOverrideBetween(0, term)) {
