@@ -24,7 +24,7 @@ What is left is the same in both. So N must not choose.
 
 ## The rule
 
-- A map that may have lost commits doubts every kernel. That is so after any override that was not judged to lose nothing, when a node remembers more than the map's log, and when its leader's process has known no earlier leader.
+- A map that may have lost commits doubts every kernel. That is so after any override that was not judged to lose nothing, and when a node remembers more than the map's log.
 - A kernel's leader ends its own doubt. The map's receipt carries a challenge, and the leader has a majority confirm it before it sends its list again. Without that, a leader that had been paused and replaced could vouch for an old list.
 - A doubted list still decides the terms before its maker's, since those are facts. The question now names its term.
 - A list holds 1,024 terms. An older term also counted as final, and now gets no answer either.
@@ -34,8 +34,7 @@ A replica knows that its own override lost nothing only until it hears of anothe
 
 The messages gained only optional parts, and 0.5.0 ignores the new row. So the rule holds at cluster version 5, once the map's leader runs this release. A leader of 0.5.0 cannot end its doubt.
 
-**What is left** is in the failure model. The map does not know of its loss if a lagging replica that never restarted leads those whose folders were put back, or if an operator calls an old folder the latest.
-Its leader then sees what it would after a plain failover, or after an override that lost nothing. Doubting after those too would stop a neighbour whenever the map's leader is lost along with a kernel, which is what the lists are for.
+**What is left** is in the failure model. If all the map's folders are put back, and no node remembers a later map, it cannot know of its loss.
 
 ## How it was checked
 
@@ -48,7 +47,18 @@ The turn must not count twice, and the neighbour may stay shut only if the sende
 
 This is an independent reading, by a model. It agrees with the two histories: with A, N's leader and the list gone, nothing that is left differs. The changed test is as strict, since it still allows no second count.
 
-It did not agree that putting back all the map's folders had to be silent. The map cannot tell that from a power cut, but it can doubt after both, as it already did for its versions.
-`RunAheadTest.noTurnCountsTwiceIfAllTheMapsFoldersArePutBack` counted a turn twice until it did. A running kernel ends the doubt within seconds. The price is `--keep-unsure-calls`, if a kernel is destroyed with a batch undecided and the map then restarts as a whole.
+**A busy leader threw at the challenge.** It asked its log for the confirmation directly, in the middle of a batch, and the log refuses that after undecided batches. So a lossy override of the map could break the very kernels that ran ahead.
+The storm's kernels were idle by then. The leader now asks through its kernel's driver, and `RunAheadTest.aBusyKernelAnswersTheChallenge*` covers it.
 
-That test ends in a refusal, and the two cases that are left have none. A map that a node of 0.5.0 leads still guesses, which was seen only by reading.
+**The silent case is real.** With all the map's folders put back, a directed run counted a turn twice. It has its own two histories, which end with A destroyed and every node of the map starting on the same folder.
+
+1. The power failed, the folders are the latest, and the batch was stored.
+2. The folders are copies from before A's next leader took the batch back.
+
+The same holds if a lagging replica leads those that were put back, or if an operator calls an old folder the latest.
+
+The map could still doubt after both, and that was tried: a leader whose process had known no earlier one doubted every live kernel. The directed run then ended in a refusal.
+But the eighth seed of the random runs that lose spread kernels, which puts no folder back, could then never finish `abandon`. That refuses a loss which is within the promises, to cover an act that the manual forbids. So it was taken out, and the reader agrees that the case belongs in the failure model.
+A doubt that needs every keeper to have restarted would refuse less, and was not built.
+
+A map that a node of 0.5.0 leads still guesses. That was seen only by reading.

@@ -5,7 +5,6 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.log.Replica;
 import dev.vatline.node.peer.AbortedBatches;
-import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -56,11 +55,6 @@ public final class DoubtedKernels {
 
     void doubtAll(int kernels) {
         doubted.set(0, kernels);
-        save();
-    }
-
-    void doubt(List<ReplicaSet> seats) {
-        seats.forEach(seat -> doubted.set(seat.kernel()));
         save();
     }
 

@@ -184,12 +184,7 @@ public final class MapLeader {
     public void elected(int term, boolean isFirst, int wholeSinceTerm) {
         doubts.elected(term, wholeSinceTerm, latest.map().kernels().size());
         mayBeOld = isFirst;
-        boolean mayHaveGoneBack = isFirst && !records.isNew();
-        lost.elected(term, mayHaveGoneBack);
-        if (mayHaveGoneBack) {
-            // A log that has a kernel's abandonment has its last list too.
-            doubts.doubt(latest.map().liveKernels());
-        }
+        lost.elected(term, isFirst && !records.isNew());
         // A group that has been overridden at some time, and has no records, may have lost them.
         if (records.isNew() && Replica.isOverrideBetween(0, term)) {
             records.presumeBegun(latest.map().kernels().size());

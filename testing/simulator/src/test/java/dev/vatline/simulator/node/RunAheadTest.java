@@ -28,14 +28,11 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -396,38 +393,6 @@ class RunAheadTest {
     }
 
     @Test
-    void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
-        Client witness = westernClientOn(5);
-        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
-        List<SimulatedNode> keepers = holdersOf(0);
-        List<SimulatedNode> doomed = holdersOf(4);
-        Map<SimulatedNode, SimulatedDisk.Image> copies = new HashMap<>();
-        assertThat(runsATurnAgain(0, hostsOf(5), () -> keepers.forEach(node -> copies.put(node, node.saveDisk()))))
-                .isTrue();
-        doomed.forEach(SimulatedNode::destroy);
-        keepers.forEach(node -> node.restoreDisk(copies.get(node)));
-        keepers.forEach(SimulatedNode::restart);
-        world.run(Duration.ofSeconds(15));
-        abandonKernel4(doomed);
-
-        Promise<Integer> visits = neighbour.visits();
-
-        assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
-        assertThatThrownBy(() -> new SimulatedSalvage(world, "east").start().run(false))
-                .hasMessageContainingAll("kernel 5", "--keep-unsure-calls");
-    }
-
-    @Test
-    void aKernelThatIsLostLongAfterTheMapsRestartStopsNoNeighbour() {
-        List<SimulatedNode> keepers = holdersOf(0);
-        keepers.forEach(SimulatedNode::losePower);
-        keepers.forEach(SimulatedNode::restart);
-        world.run(Duration.ofSeconds(15));
-
-        assertALostKernelStopsNoNeighbour();
-    }
-
-    @Test
     void aNeighbourThatCannotDecideALostBatchMayBeAbandonedToo() {
         var _ = loseTheMapsRecord();
         world.run(Duration.ofSeconds(3));
@@ -455,11 +420,6 @@ class RunAheadTest {
         SimulatedNode keeper = world.node("south-0");
         keeper.crash();
         goOnFrom(keeper, List.of(ClusterMetadata.KEEPERS, 0, 3, 6));
-
-        assertALostKernelStopsNoNeighbour();
-    }
-
-    private void assertALostKernelStopsNoNeighbour() {
         Client caller = westernClientOn(4);
         Station sender = caller.await(caller.lookup("station-4", Station.class));
         List<Station> rest = List.of(create(caller, "neighbour", 5));
@@ -475,6 +435,32 @@ class RunAheadTest {
         abandonKernel4(doomed);
 
         assertThat(witness.await(neighbour.visits())).isEqualTo(2);
+    }
+
+    @Test
+    void aBusyKernelAnswersTheChallengeOfADoubtingMap() {
+        SimulatedNode keeper = world.node("south-0");
+        keeper.crash();
+        List<SimulatedNode> lost = holdersOf(0);
+        Client caller = westernClientOn(4);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        Station neighbour = create(caller, "neighbour", 5);
+        List<Station> route = List.of(neighbour, sender, neighbour, sender);
+        lost.forEach(SimulatedNode::destroy);
+        lost.forEach(SimulatedNode::restart);
+        keeper.restart();
+        world.run(Duration.ofSeconds(15));
+
+        var _ = new Operator(world, "east")
+                .ask(new AdminRequest.OverrideGate(ClusterMetadata.KEEPERS, OverrideConsent.TO_LOSS))
+                .expect(AdminReply.Done.class);
+        for (int call = 0; call < 2000; call++) {
+            var _ = sender.visit(route);
+            world.run(Duration.ofMillis(3));
+        }
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(caller.await(neighbour.visits())).isEqualTo(2 * 2000);
     }
 
     /** Returns a question to the neighbour that has the first of a turn's two runs. */
