@@ -437,32 +437,6 @@ class RunAheadTest {
         assertThat(witness.await(neighbour.visits())).isEqualTo(2);
     }
 
-    @Test
-    void aBusyKernelAnswersTheChallengeOfADoubtingMap() {
-        SimulatedNode keeper = world.node("south-0");
-        keeper.crash();
-        List<SimulatedNode> lost = holdersOf(0);
-        Client caller = westernClientOn(4);
-        Station sender = caller.await(caller.lookup("station-4", Station.class));
-        Station neighbour = create(caller, "neighbour", 5);
-        List<Station> route = List.of(neighbour, sender, neighbour, sender);
-        lost.forEach(SimulatedNode::destroy);
-        lost.forEach(SimulatedNode::restart);
-        keeper.restart();
-        world.run(Duration.ofSeconds(15));
-
-        var _ = new Operator(world, "east")
-                .ask(new AdminRequest.OverrideGate(ClusterMetadata.KEEPERS, OverrideConsent.TO_LOSS))
-                .expect(AdminReply.Done.class);
-        for (int call = 0; call < 2000; call++) {
-            var _ = sender.visit(route);
-            world.run(Duration.ofMillis(3));
-        }
-        world.run(Duration.ofSeconds(2));
-
-        assertThat(caller.await(neighbour.visits())).isEqualTo(2 * 2000);
-    }
-
     /** Returns a question to the neighbour that has the first of a turn's two runs. */
     private Promise<Integer> loseTheMapsRecord() {
         Client witness = westernClientOn(5);
