@@ -3,8 +3,7 @@ package dev.vatline.wire;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import java.nio.ByteBuffer;
-import java.util.UUID;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +79,7 @@ public record Requester(
         out.tag(keyForm | (isDirect ? IS_DIRECT : 0) | (story == null ? 0 : HAS_STORY))
                 .text(holder);
         if (key != null && keyForm == HAS_UUID) {
-            UUID uuid = UUID.fromString(key);
-            out.bytes(ByteBuffer.allocate(2 * Long.BYTES)
-                    .putLong(uuid.getMostSignificantBits())
-                    .putLong(uuid.getLeastSignificantBits())
-                    .array());
+            out.bytes(HexFormat.of().parseHex(key.replace("-", "")));
         } else if (key != null) {
             out.text(key);
         }
@@ -117,7 +112,10 @@ public record Requester(
         if (bytes.length != 2 * Long.BYTES) {
             throw new MalformedException("a UUID has " + bytes.length + " bytes");
         }
-        ByteBuffer halves = ByteBuffer.wrap(bytes);
-        return new UUID(halves.getLong(), halves.getLong()).toString();
+        StringBuilder text = new StringBuilder(HexFormat.of().formatHex(bytes));
+        for (int at = UUID_FORM.indexOf('-'); at >= 0; at = UUID_FORM.indexOf('-', at + 1)) {
+            text.insert(at, '-');
+        }
+        return text.toString();
     }
 }
