@@ -52,6 +52,17 @@ With three vats a node, a vat that waits for the time holds up far more calls th
 | **Four times an answer's time, at most 30 ms** | 742 | 3,668 | 2,976 | 321 | 1.51 | **202, 216** | **590, 609** |
 | Ten times, at most 50 ms | 319 | 2,642 | 2,097 | 230 | 1.09 | 231, 308 | 624, 715 |
 
+## Real nodes
+
+This is `bench chain --load peak --nodes 30 --spread --run-ahead --keyed --shape near`, on 24 cores of one machine, with 20 s of warming up and 8 s timed. The builds took turns. The host disturbed the runs marked †.
+
+| | Packets a call | Commits a call | Cores a node | p50, ms | p99 |
+|---|---|---|---|---|---|
+| `662fd327f` | 8.8†, 9.0†, 9.2 | 0.55†, 0.53†, 0.64 | 0.64†, 0.64†, 0.68 | 330†, 346†, 256 | 406†, 420†, 316 |
+| `e948e52a0` | 6.1†, 7.3, 7.9 | 0.55†, 0.65, 0.70 | 0.59†, 0.65, 0.65 | 316†, 240, 221 | 406†, 286, 253 |
+
+So packets fell by a seventh to a third, and the undisturbed runs were quicker. **The aim of half the cores is missed:** a node spends most of what it saves on more commits. It has not run on separate machines.
+
 ## Not kept
 
 | Starved and paced | Batches | Writes | Cores | `near`; `far` |
