@@ -38,8 +38,9 @@ class RollingUpgradeIT {
     void aClientGoesOnWhileNodesAreUpgradedAndGoBack() throws Exception {
         Launcher old = Launcher.packaged(folder);
         Launcher next = buildNext(old);
-        LocalCluster cluster =
-                LocalCluster.prepare(ClusterPlan.of(2).regions(1).replicas(1), folder.resolve("cluster"));
+        // On busy cores the balancer could put both kernels on one node, and no call would then cross between releases.
+        ClusterPlan plan = ClusterPlan.of(2).regions(1).replicas(1).settings("[tuning]\nbalance = false");
+        LocalCluster cluster = LocalCluster.prepare(plan, folder.resolve("cluster"));
         try {
             cluster.startAll(_ -> {});
             upgrade(cluster, old, next);
@@ -118,7 +119,7 @@ class RollingUpgradeIT {
         Launcher.packaged(folder).succeed("status --wait 120");
     }
 
-    /** The balancer may have taken a kernel off a slow node. */
+    /** A kernel may have been moved while a node was away. */
     private static ClusterMap latestMap(LocalCluster cluster) {
         return cluster.nodes().stream()
                 .map(node -> ClusterMetadata.decode(DataFolder.load(node.dataFolder(), ClusterMetadata.FILE))
