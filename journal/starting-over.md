@@ -47,6 +47,8 @@ The simulator showed two ways to lose an early batch so.
 Of eleven stalls from 350 to 1,200 ms under steady calls, those of 504 and 555 ms lost a batch, and none does now. The handover was far harder to provoke: under load, the batches that it holds back are late, and that already stops early packets.
 It took six replicas, a lone call, and a successor that was slow both to hear and to answer. Every such case of `EarlyBatchesAndNewLeadersTest` fails without the rules.
 
+Those lengths were found while lookouts hastened elections. Without them, no stall of up to 1,020 ms brings one, so the test's stalls are now 1,080 to 1,160 ms. Every stall from 1,080 to 1,180 restarts the neighbour without the rule, and none with it.
+
 Five seconds of doubt after each request was the other option. A successor can be later than any time, and most have declined within one round trip.
 
 **What is left** is a failure like any other. A leader that stalls between sending a packet early and sending its batch, or an idle one that wakes and runs a call before it hears of its successor, can still lose that batch.

@@ -84,13 +84,14 @@ These runs have gaps.
 - The records of three machines were too large to fetch, for the last two columns. They include the most popular account's, so those columns' hops are of the 347 and 691 chains that avoided them.
 
 **The machines were busy, with packets.** A node ran 820 turns a second, for which it made about 150 commits, 360 syncs and 4,200 packets. Sending took half of each machine, and computing a fifth.
-The loop then waited for a core as long as it ran. `near` took 0.53 cores a node, which is 1,000 µs a call against the roofline's 15, and nearly all of that is the cost of batches with five turns. So each machine must be given less to do, in fewer batches.
+[Over half of those packets](wide-load.md) were probably questions about the time, which are now paced. That was not run again at this size.
+The loop waited for a core as long as it ran. `near` took 0.53 cores a node, which is 1,000 µs a call against the roofline's 15, and nearly all of that is the cost of batches with five turns. So each machine must be given less to do, in fewer batches.
 
 **The last machines were starved or had more work.** Those that cost the slowest chains most had lost 30% of their time to other guests, or led two or three kernels after others had shed theirs.
 
 **Running ahead no longer collapses, but it gained nothing here.** `far` took an eighth of 0.5.0's time without it, and about a sixth with it. But half the early packets waited for a slow replica, so a hop within a region still cost 90 ms. It stays off by default.
 
-**One handover restarted a region.** A slow machine gave up its lead with no crash, and batches that it had sent early were lost. All 162 other kernels of its region started over, and for 15 s the median was 2 to 3.7 s, and the worst 13.
+**One change of leader restarted a region.** A slow machine lost its lead with no crash, [probably by an election](starting-over.md#a-leader-that-is-replaced-while-it-lives), and batches that it had sent early were lost. All 162 other kernels of its region started over, and for 15 s the median was 2 to 3.7 s, and the worst 13.
 
 **The balancer made two moves a second,** most of them for differences such as 28% of a core against a mean of 23.
 
@@ -111,3 +112,51 @@ The two faults together were a mistake of the test. The first machine's replicas
 ## Thirty machines, after the changes
 
 **The question.** Followers now have loops of their own on four cores, and that default has never run on separate machines. Does it help there, and with one kernel a node or two? Is the tail gone with the mended balancer?
+
+This was another cluster, and a calmer one. All runs ran ahead, and every answer was right.
+
+| On 30 four-core machines | The relay | 69739fe7, `far`, two kernels a node | 77f884f7, `far`, one kernel | 77f884f7, `near`, one kernel |
+|---|---|---|---|---|
+| The limit, ms | | 520 | 520 | 160 |
+| A chain, typical and slowest 1% | `far` 558, 611; `near` 202, 221 | 3,123, 4,138 | **782, 932** | 645, 6,713 |
+| Of that, the ten hops | | 2,179, 3,167 | 204, 353 | 320, 2,012 |
+| Of that, in the program | | 0.6, 1.8 | 0.5, 1.1 | 0.4, 1.1 |
+| A hop | 3 | 222, 493 | 20, 79 | 26, 255 |
+| Processor time for a call, µs (limit 15) | | 199 | 114 | 136 |
+| **By machine: half, 90%, the last** | | | | |
+| The mean hop that ends there, ms | | 221, 242, 258 | 24, 35, 43 | 29, 116, 173 |
+| From a seal until it is final, ms (limit 80) | | 204, 259, 264 | 85, 86, 88 | 85, 94, 97 |
+| The node computes, % of the machine | | 32, 34, 35 | 21, 23, 24 | 22, 25, 26 |
+| It is in system calls | | 8, 8, 8 | 5, 6, 6 | 5, 7, 8 |
+| The network's tunnel and the rest of the system | | 26, 27, 29 | 15, 17, 19 | 14, 16, 17 |
+| The host takes the core away | | 2, 14, 27 | 1, 9, 20 | 1, 30, 32 |
+| Idle | | 32, 38, 39 | 58, 62, 66 | 59, 64, 65 |
+| The disk is busy, % of the time | | 11, 15, 21 | 9, 12, 14 | 8, 18, 22 |
+| The busiest loop runs, % of the time | | 74, 77, 86 | 62, 69, 77 | 67, 78, 86 |
+| It waits for a core | | 20, 22, 23 | 4, 7, 9 | 4, 12, 13 |
+| Packets a second, thousands | | 13, 14, 16 | 3, 5, 5 | 3, 4, 4 |
+
+That `far` run is within twice the limit, and was the best of six. The others were of builds shortly before it.
+
+| `far` | Kernels a node | Loops for followers | Typical, slowest 1%, worst, ms | Cores a node | Why the last were last |
+|---|---|---|---|---|---|
+| f60c5666 | 2, the default | Yes, the default | 1,194, 1,899, 3,314 | 1.68 | A node led three kernels. |
+| 5f7da847, with paced questions | 2 | Yes | 1,159, 5,323, 20,634 | 1.53 | A machine lost 49% of its time, and kept both leads. |
+| 5f7da847 | 2 | No | 1,268, 5,178, 21,341 | 1.39 | Not examined |
+| f60c5666 | 1 | Yes | 912, 2,838, 18,423 | 0.99 | A machine lost 36% of its time, and kept its lead. |
+| 5f7da847 | 1 | Yes | 889, 4,630, 9,883 | 0.98 | A healthy node led two kernels on one loop, which ran 96% of the time. |
+| 77f884f7 | 1 | Yes | 782, 932, 1,271 | 0.97 | No machine lost over 20%, and each led one kernel. |
+
+- **One kernel a node was quicker than two** at the median in all three of its runs, for under two thirds of the processor time. The default for four cores is still two, since it was chosen by other loads, which were not timed again.
+- Loops for followers took about 110 ms off the median, for a tenth more processor time. That is one pair of runs.
+- Pacing the questions about the time halved the packets with two kernels, and changed nothing with one.
+
+## What stands in the way
+
+**The typical chain waits for batches.** A kernel's loop runs 62% of the time and seals about 54 batches a second, so a hop costs 20 ms, of which the program is 0.05. Meanwhile over half of the machine is idle.
+Shorter batches need [cheaper turns](cheaper-turns.md), whose profile is flat. More kernels use the idle cores, but their packets cost more than they gain. What is missing is one kernel that can use two cores.
+
+**The tail is a kernel with no slack.** At 62%, a loop that loses a third of its time, or gets a second kernel, falls behind for as long as that lasts. In four of the seven runs after the changes, the slowest 1% took over 4 s. The `near` run's came from two machines that lost 30%.
+The balancer does not act on either case in time. Not built: a leader that hands over once its own backlog is half a second old, and a loop of its own for a node's second leader.
+
+**Four times the peak on 120 machines was not run.** Each machine would have the load that these 30 do not carry steadily.

@@ -59,7 +59,7 @@ class EarlyBatchesAndNewLeadersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {480, 520, 560})
+    @ValueSource(ints = {1080, 1120, 1160})
     void aLeaderThatWakesFromAStallSendsNothingEarlyOnOldAnswers(int stallMillis) {
         Pair pair = new Pair(3);
         pair.keepCalling(800);
