@@ -216,3 +216,11 @@ This independent reading, by a model, was of kin. It found one fault.
 - **Still open.** In one later run (seed 3168), two calls that were sent after the repair never had an answer, with or without that fix. They wait at their own kernel behind a splice whose close has not come. In another, `abandon` gave up after 20 surveys. Neither has been traced.
 - Two of 80 fresh runs of `vatline sim --services` had a call overtake others before services' objects ceased to be slowed. Both pass with that change alone.
 - The two changed tests in `ServicesTest` and `StrayLanesTest` are stricter than before: each keeps a bystander, and also demands that the second reference breaks.
+
+## Fifth reading
+
+This independent reading, by a model, found one more way for a lane object to wait while its kin ran. A vat that moves with a stall begins a round of rationing at its target. If a connection is near the hard cap,
+a turn that sends on it then waits in its object's stall, and the stalls are served by their objects' names. A service's turns are now never put off so.
+
+`RationingTest.aServiceThatMoves*` shows it on bare kernels, with parked turns in a scripted service. A real service needs a stall that outlasts the head of its inbox, such as a parked step.
+In 22 simulated moves of a real one, under calls of 1.2 MB, no round began.

@@ -11,7 +11,10 @@ import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.LabelId;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +119,48 @@ class RationingTest {
 
         assertThat(stages).filteredOn(CutReader.Stage.PARKED::equals).hasSize(2);
         assertThat(stages).filteredOn(CutReader.Stage.INBOX::equals).hasSize(WORKERS - sends);
+    }
+
+    /** The objects of one lane are kin, so none may wait while another goes on. */
+    @Test
+    void aServiceThatMovesWithAParkedTurnKeepsTheOrderAcrossItsObjects() {
+        List<Integer> ran = new ArrayList<>();
+        script.on("found", play -> {
+            long root = play.delivery.fresh(Names.Kind.OBJECT);
+            play.act(new Act.MakeVat(root, "service", Surroundings.SERVICE, new byte[0]));
+            play.returns(new Outcome.Reference(root));
+        });
+        script.on("other", play -> {
+            long object = play.makeObject();
+            play.act(new Act.Kin(object, new LabelId(1, 1)));
+            play.returns(object);
+        });
+        script.on("plain", play -> play.returns(play.makeObject()));
+        script.on("park", Play::parks);
+        script.on("pass", play -> {
+            int number = play.number();
+            play.delivery.whenSaved(() -> ran.add(number));
+            play.tell(play.argument(0), "m");
+        });
+        long service = client.ask(Names.host(1), "found").references()[0];
+        long first = client.ask(service, "other").references()[0];
+        long second = client.ask(service, "other").references()[0];
+        IntStream.range(0, HARD_BYTES / SEND_BYTES / 2).forEach(_ -> client.ask(service, "work", dam.promise()));
+        IntStream.range(0, 50)
+                .forEach(_ -> client.tell(client.ask(service, "plain").references()[0], "park"));
+        script.rig.machines.get(2).crawl();
+
+        script.move(service, 1, 2);
+        List<Integer> numbers = IntStream.range(0, 600).boxed().toList();
+        for (int number = 0; number < numbers.size(); number += 3) {
+            client.tell(second, "pass " + number, dam.promise());
+            client.tell(first, "pass " + (number + 1), dam.promise());
+            client.tell(first, "pass " + (number + 2), dam.promise());
+            script.rig.clock.runFor(5);
+        }
+        script.rig.clock.runFor(60_000);
+
+        assertThat(ran).isEqualTo(numbers);
     }
 
     private long millisToPing() {

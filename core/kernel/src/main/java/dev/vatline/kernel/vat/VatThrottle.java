@@ -7,6 +7,7 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Act;
 import java.util.HashMap;
@@ -64,10 +65,10 @@ public final class VatThrottle {
                 round.pausedUntilMillis, new Alarms.Alarm(Alarms.Kind.SENDER, vat, store.fresh(Names.Kind.RECORD), 0));
     }
 
-    /** Whether a turn must have no effect, and wait. */
-    boolean defers(long vat, Turn turn) {
-        Round round = rounds.isEmpty() ? null : rounds.get(vat);
-        if (round == null || round.isServing || turn.acts().stream().noneMatch(act -> sendsNearCap(vat, act))) {
+    /** Whether a turn must have no effect, and wait. A service's never must, since its object would be overtaken by its kin. */
+    boolean defers(Vat vat, Turn turn) {
+        Round round = rounds.isEmpty() || vat.program.equals(Surroundings.SERVICE) ? null : rounds.get(vat.id);
+        if (round == null || round.isServing || turn.acts().stream().noneMatch(act -> sendsNearCap(vat.id, act))) {
             return false;
         }
         round.needsAnother = true;
