@@ -102,3 +102,10 @@ The test that moved to `UnclearNamesTest` is stricter than the expected failure 
 
 **Runs.** `vatline sim --services` made 400 runs from seed 7300000 before these fixes, of which one failed as 7200012 did, and passes now. After the fixes of the simulator and of abandoning, 250 from seed 7400000 passed.
 `TopicDisasterStormTest` made 150 runs that abandon, 60 that restore and 12 that retire, before the fixes, and 8 of each after them. It has moves, but no crashes. All three kinds fail if a target does not offer what a vat has brought.
+
+## A reading of the editions
+
+This independent reading, by a model, found no way for a kernel to stay behind. One that is behind asks the shard, which raises its edition to the kernel's, and an heir's relisting repeats a question that was lost.
+
+It found another fault. A new subscription went to every host, and a kernel into which format 3 had merged others has their hosts too. Each of those fed the same log to the subscriber, who got 15,001 entries for 5,001.
+Aliases now get no list. `SavedMergesTest.theHeirGives*` shows it on a saved backup. The random runs have no aliases.

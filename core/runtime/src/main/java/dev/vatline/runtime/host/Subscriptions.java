@@ -39,7 +39,10 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
         }
         if (isWanted) {
             // If this shard is abandoned, its heir has only the survivors' copies of the list.
-            hosts.liveKernels().forEach(listing.kernels::add);
+            // An alias's host lives in another kernel, whose log it would feed to the subscribers a second time.
+            hosts.liveKernels()
+                    .filter(kernel -> hosts.topology().successorOf(kernel) == kernel)
+                    .forEach(listing.kernels::add);
         }
         return publish(topic, listing.withEditionAtLeast(listing.edition + 1));
     }

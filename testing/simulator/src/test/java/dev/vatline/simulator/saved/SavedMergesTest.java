@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Event;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -24,17 +28,20 @@ import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.values.directory.Move;
+import dev.vatline.values.service.ServicePolicy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +49,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Format 3 retired a kernel by merging it into an heir. In its saved data, kernel 3 went into kernel 0, and that into kernel 1. */
 class SavedMergesTest {
+    interface Source extends Remote {
+        Promise<Void> say(int times);
+    }
+
+    static final class Speaker extends Durable<Void> implements Source {
+        @Override
+        public Promise<Void> say(int times) {
+            IntStream.range(0, times).forEach(_ -> emit("news", "x"));
+            return Promise.done();
+        }
+    }
+
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final Instant OPENED = WRITTEN.plus(Duration.ofHours(1));
     private static final int KERNELS = 4;
@@ -112,6 +131,29 @@ class SavedMergesTest {
         world.settle();
         assertThat(world.kernelIds())
                 .allMatch(kernel -> world.kernel(kernel).census().anomalies() == 0);
+    }
+
+    /** The heir has the merged kernels' hosts too, and only its own may read its log of a topic. */
+    @Test
+    void theHeirGivesASubscriberEachEntryOnce() {
+        World world = restore();
+        amend(world, new MetadataChange.Raise(Versions.V6));
+        world.run(Duration.ofSeconds(10));
+        Client client = world.client("east");
+        Source source = client.create(
+                "source", Source.class, Blueprint.of(Speaker.class).onKernel(1));
+        IntStream.range(0, 5).forEach(_ -> client.await(source.say(1000)));
+        List<Event<String>> events = new ArrayList<>();
+        world.createService("reader", ServicePolicy.DEFAULT);
+        var _ = client.subscribe("reader", String.class, events::addAll);
+
+        world.subscribe("news", "reader");
+        world.run(Duration.ofSeconds(30));
+        client.await(source.say(1));
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(events.size()).isEqualTo(5001);
+        assertThat(events).map(Event::number).isSorted().doesNotHaveDuplicates();
     }
 
     /** Without its copy of the map, the node has only its kernels' rows to go by. */
