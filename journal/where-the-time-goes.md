@@ -160,3 +160,22 @@ Shorter batches need [cheaper turns](cheaper-turns.md), whose profile is flat. M
 The balancer does not act on either case in time. Not built: a leader that hands over once its own backlog is half a second old, and a loop of its own for a node's second leader.
 
 **Four times the peak on 120 machines was not run.** Each machine would have the load that these 30 do not carry steadily.
+
+## Not timed yet
+
+On one quiet machine, 30 nodes at `--scale 1` ran `near` in three alternate runs of 69739fe7 and 5b37a042. The p99s were 292\*, 230 and 250 ms against 254\*, 218 and 750\*, where \* marks a run that the host disturbed.
+A node took 0.70 to 0.76 cores against 0.61 to 0.69, where the aim is half.
+
+These have no figure from a quiet machine, or only single runs.
+
+| Area | What |
+|---|---|
+| The main job | Stored causes, head starts, loops for followers, the notes of fences and the let-off, each by itself. The let-off gives a vat with a backlog less of a busy loop, and may lengthen the tails above. |
+| Faults | `bench fault` in the safe configuration, and six replicas against three |
+| Neighbours | The crowds, the hogs and the soak on the last code |
+| Size | A large move since it went back to one page a seal, cached reads at 4 GB, the tools among millions of vats, and ten million vats |
+| Others | The archive at its default rate of cuts, and the time that `caller()` costs when it is unused |
+
+## A changed test
+
+`RollingUpgradeIT` now turns the balancer off. On overloaded cores it had moved both kernels to one node, and no packet then crossed between the releases. An independent reading, by a model, found the test as strict.
