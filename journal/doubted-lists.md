@@ -63,3 +63,10 @@ But the eighth seed of the random runs that lose spread kernels, which puts no f
 A doubt that needs every keeper to have restarted would refuse less, and was not built.
 
 A map that a node of 0.5.0 leads still guesses. That was seen only by reading.
+
+## Third reading
+
+Another independent reading, by a model, agreed that no node can tell the map's put-back folders from a power cut. The pair of histories also needs the first pair's conditions: the neighbour's leader answered a client in one, and has lost its memory in both.
+
+It did not agree that the double count cannot be prevented. The neighbour could stay shut. The rule that was tried doubted the map whenever its leader's process had known no earlier leader, which was too wide.
+Doubting it only when every keeper has restarted was not tried. So the case is a known issue, and its test is back as an expected failure.

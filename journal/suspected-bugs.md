@@ -37,3 +37,10 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | `chaos --spread` reports no recovery when it restarts a node 6 s after a region froze. | The fault was unfair, since a frozen process's TCP still answers. 417f7be5 made that region go silent, as a destroyed one does. A run with that fault then recovered, with no violation in 60,810 calls. |
 | An overridden kernel with one replica, which others remembered, served until its next request. | It was a bug: an idle link carried nothing that could contradict it. It now [asks its peers](overrides.md#asking-the-peers). |
 | In the kernels' random run with seed 700, tiny packets circulate for seconds. | It was no livelock, but a real cost: [grants came in drips](drips-of-grants.md), each with a seal and a packet. |
+
+## Lanes and handovers
+
+These are from reading, and were not reproduced.
+
+- A lane's object whose own step is parked might be overtaken by its kin. Nobody knows whether a real service can get there.
+- With six replicas, a successor that dies after it was asked to take over stops its kernel's early packets until it returns or is replaced.

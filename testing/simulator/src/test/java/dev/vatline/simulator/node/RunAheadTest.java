@@ -28,17 +28,21 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -390,6 +394,29 @@ class RunAheadTest {
         assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
         assertThatThrownBy(() -> new SimulatedSalvage(world, "east").start().run(false))
                 .hasMessageContainingAll("kernel 5", "kernel 4 had not yet saved", "--keep-unsure-calls");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The map does not know that it has lost commits", withExceptions = AssertionError.class)
+    void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        List<SimulatedNode> keepers = holdersOf(0);
+        List<SimulatedNode> doomed = holdersOf(4);
+        Map<SimulatedNode, SimulatedDisk.Image> copies = new HashMap<>();
+        assertThat(runsATurnAgain(0, hostsOf(5), () -> keepers.forEach(node -> copies.put(node, node.saveDisk()))))
+                .isTrue();
+        doomed.forEach(SimulatedNode::destroy);
+        keepers.forEach(node -> node.restoreDisk(copies.get(node)));
+        keepers.forEach(SimulatedNode::restart);
+        world.run(Duration.ofSeconds(15));
+        abandonKernel4(doomed);
+
+        Promise<Integer> visits = neighbour.visits();
+
+        assertThat(world.runUntil(visits::succeeded, Duration.ofSeconds(30))).isFalse();
+        assertThatThrownBy(() -> new SimulatedSalvage(world, "east").start().run(false))
+                .hasMessageContainingAll("kernel 5", "--keep-unsure-calls");
     }
 
     @Test
