@@ -166,6 +166,8 @@ The balancer does not act on either case in time. Not built: a leader that hands
 On one quiet machine, 30 nodes at `--scale 1` ran `near` in three alternate runs of 69739fe7 and 5b37a042. The p99s were 292\*, 230 and 250 ms against 254\*, 218 and 750\*, where \* marks a run that the host disturbed.
 A node took 0.70 to 0.76 cores against 0.61 to 0.69, where the aim is half.
 
+At 1,000 vats a node, 77f884f7's `far` p99s were 708\*, 772 and 760 ms, against 11,526\*, 1,127 and 1,108. In an earlier series, 22cb606f had 815, 899 and 900, against 1,137, 16,404\* and 926.
+
 These have no figure from a quiet machine, or only single runs.
 
 | Area | What |
