@@ -167,6 +167,7 @@ On one quiet machine, 30 nodes at `--scale 1` ran `near` in three alternate runs
 A node took 0.70 to 0.76 cores against 0.61 to 0.69, where the aim is half.
 
 At 1,000 vats a node, 77f884f7's `far` p99s were 708\*, 772 and 760 ms, against 11,526\*, 1,127 and 1,108. In an earlier series, 22cb606f had 815, 899 and 900, against 1,137, 16,404\* and 926.
+f7974b68's `near` had medians of 306, 417\* and 301\*, and p99s of 370, 553\* and 386\*. 22cb606f had medians of 267 to 276, and p99s of 329 to 451. So `near` has not gained, and head starts may have cost it 30 ms.
 
 These have no figure from a quiet machine, or only single runs.
 
