@@ -49,6 +49,7 @@
       -XX:MaxInlineLevel=4 -XX:FreqInlineSize=80 -XX:InlineSmallCode=800
       -XX:LoopOptsCount=5 -XX:-UseLoopPredicate -XX:LoopUnrollLimit=0
     </test.compiler>
+    <test.seeds/>
     <!-- A test that hangs fails. It has a thread of its own, since a loop or a join() ignores an interrupt. -->
     <test.timeouts>
       junit.jupiter.execution.timeout.default = 20m
@@ -352,7 +353,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED ${test.compiler}</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED ${test.compiler} ${test.seeds}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <!-- A class runs on each core. One that weighs the heap, or changes the whole JVM, must be @Isolated. -->
@@ -389,9 +390,20 @@
   </build>
 
   <profiles>
+    <!-- "./vatline test" with its quick option. Its JVMs end too soon to gain by the optimising compiler. -->
+    <!-- Off, since it leaves out the classes that are tagged as long. Turn it on while editing. See
+         journal/measurements/test-time.md. -->
+    <profile>
+      <id>quick-tests</id>
+      <properties>
+        <excludedGroups>long</excludedGroups>
+        <test.compiler>-XX:TieredStopAtLevel=1</test.compiler>
+      </properties>
+    </profile>
+
     <!-- Sources and Javadoc beside each jar. "./vatline release" uses it. -->
     <!-- Off, since no build but a release needs them. The time that they take was not measured. See
-         journal/switches.md. -->
+         journal/design/switches.md. -->
     <profile>
       <id>release</id>
       <build>
@@ -490,7 +502,7 @@
 
     <!-- The linter on all code, and the null checker on source. -Dquick leaves both out. -->
     <!-- That shortens a build by a time that was not measured. It is off so that no change goes unchecked. Turn it
-         on to run one test while editing. See journal/switches.md. -->
+         on to run one test while editing. See journal/design/switches.md. -->
     <profile>
       <id>lint</id>
       <activation>

@@ -24,9 +24,16 @@
   </dependencies>
 
   <profiles>
+    <!-- "./vatline test" with its quick option runs a twentieth of the random runs. -->
+    <profile>
+      <id>quick-tests</id>
+      <properties>
+        <test.seeds>-Dvatline.seeds=100</test.seeds>
+      </properties>
+    </profile>
     <!-- Mutation testing: mvn -Dquick -Pmutation -pl core/kernel -am test-compile. The report is in target/pit-reports. -->
     <!-- It shows what the tests would miss: they caught 87% of 3,388 mutants. Off, since that took 25 minutes on
-         eight threads. Turn it on after changing the protocol. See journal/mutation-testing.md. -->
+         eight threads. Turn it on after changing the protocol. See journal/measurements/mutation-testing.md. -->
     <profile>
       <id>mutation</id>
       <build>

@@ -40,4 +40,4 @@ Its manifest has another name, so no release restores it. An operator can compar
 
 An override that loses nothing a peer has seen [does resume](override-did-not-resume.md).
 
-**Test.** `ForgottenPastTest.aKernelThatAPeerContradictsStaysDown*` asserts this, which is [now a stated guarantee](../founding.md). `ExportTest.whatIsLeftOfAKernel*` tests the copy.
+**Test.** `ForgottenPastTest.aKernelThatAPeerContradictsStaysDown*` asserts this, which is [now a stated guarantee](../design/founding.md). `ExportTest.whatIsLeftOfAKernel*` tests the copy.

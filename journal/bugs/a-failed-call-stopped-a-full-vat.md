@@ -6,7 +6,7 @@ Found by: a review of changed tests, and an independent test of quotas on a real
 
 **Cause.** Parking was meant to save the room of the kept message. It saved none, since the calls behind it wait on the same disk.
 
-**Fix.** A call that throws is kept, within a reserve beyond the quota. Past that it is refused or parked, like any call that grows the vat. [Quotas](../quotas.md#what-a-full-vat-does) has the options.
+**Fix.** A call that throws is kept, within a reserve beyond the quota. Past that it is refused or parked, like any call that grows the vat. [Quotas](../design/quotas.md#what-a-full-vat-does) has the options.
 
 For a while those with callers had only a reserve of half the quota. An independent test then found a vat with many timers that kept not even its first, so a retry of all failures paid 11 of 1,111.
 

@@ -8,7 +8,7 @@ Found by: a model that tried to break its own fix for streams.
 
 **Fix.** The turn, or the client's request, fails and changes nothing, as the manual says of every limit. The packed frame may be larger than the limit, so that references and fences cannot undo a call that has passed the check.
 
-**Not chosen.** [Sending it all the same](../streams.md#not-chosen). Or breaking the reference, which the program would have to renew though its connection is sound.
+**Not chosen.** [Sending it all the same](../design/streams.md#not-chosen). Or breaking the reference, which the program would have to renew though its connection is sound.
 
 **Cost.** A step that sends such a message is parked, as for any other limit.
 

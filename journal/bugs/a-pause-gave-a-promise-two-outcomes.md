@@ -6,6 +6,6 @@ Found by: an independent check of clients' requests against the promises, on rea
 
 **Cause.** The promise's place had taken in all the later links, and answered the late watch with them in one frame.
 
-**Fix.** A place [leaves the rest of a stream at its homes](../streams.md), and likewise a list of promises that have settled to too much. That page says what is still open.
+**Fix.** A place [leaves the rest of a stream at its homes](../design/streams.md), and likewise a list of promises that have settled to too much. That page says what is still open.
 
 **Test.** `StreamsTest.aWatchThatComesLateGetsTheSameOutcomes`.

@@ -11,4 +11,4 @@ Asking a second time, or timing a round trip between the holders, would only hav
 
 **Cost.** The command can answer "done" and change nothing, also if a replica that it reached dies or stalls in the next two seconds. `status` then names the wait again, and the command can be repeated.
 
-**Test.** `OverrideTest.itDoesNotSplitTheLastTwoVotersIfTheirCutIsTooRecentToShow`.
+**Test.** `OverrideTest.anOverrideDoesNotSplitTheLastTwoVotersIfTheirCutIsTooRecentToShow`.

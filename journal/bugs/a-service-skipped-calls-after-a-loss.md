@@ -10,4 +10,4 @@ still had a hint that led away. So they were lost with that other kernel, and th
 **Fix.** A vat's handles for its own objects come with it: the source drops the positions that have passed, and the target makes itself their home. A hint never turns a handle away from an object that is here.
 Any kernel is a valid home, so this needs no version.
 
-**Test.** `ServicesAfterALossTest.oneThatHasLeft*`.
+**Test.** `ServicesAfterALossTest.aServiceThatHasLeftTheLostKernelDropsNoCall`.

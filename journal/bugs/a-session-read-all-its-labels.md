@@ -1,6 +1,6 @@
 # A session read all its labels in one step
 
-Found by: reading the kernel's [scans](../bounded-steps.md).
+Found by: reading the kernel's [scans](../design/bounded-steps.md).
 
 **How it showed.** A client with 6,000 labels came back, and one step passed the rig's budget of 2,500 rows. Millions would fill the heap, of one leader after another.
 

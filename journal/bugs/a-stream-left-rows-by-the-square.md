@@ -6,6 +6,6 @@ Found by: an independent check of clients' requests against the promises, on rea
 
 **Cause.** The reader's counts kept each link's place, and each place followed all the rest of the stream in a c-list of its own.
 
-**Fix.** A place [stops at the next link](../streams.md), and keeps it by a count. That page says what is still open.
+**Fix.** A place [stops at the next link](../design/streams.md), and keeps it by a count. That page says what is still open.
 
 **Test.** `StreamsTest.rowsGrowInProportionWhileTheReaderIsAway`. `randomGraphsOfPromisesAreReadWholeAndLeaveNothing` shows that rings of values are still freed.

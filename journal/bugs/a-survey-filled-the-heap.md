@@ -8,6 +8,6 @@ Found by: a review of the manual against the number of waiting promises that is 
 
 **Fix.** Those sums are not kept. The rows, and what is kept for each promise, object and reference, are in pages that overflow to a mapped temporary file, as in the search for cycles.
 If the disk has no room they go to the heap, since this command should not be refused. Only the names that need a repair are sorted, so repairs come in the same order as before.
-The heap still holds the repairs, the frames in flight, and the calls and entries that are kept after a failure. See [the measurements](../abandoning.md#measured).
+The heap still holds the repairs, the frames in flight, and the calls and entries that are kept after a failure. See [the measurements](../design/abandoning.md#measured).
 
 **Test.** `LimitsOfAbandoningTest.aSurveyNeeds*`.

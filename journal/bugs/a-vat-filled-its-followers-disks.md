@@ -4,7 +4,7 @@ Found by: a review of the limits that the manual admits.
 
 **How it showed.** Both followers had 4 MB of room, and their leader had plenty. One vat filled them, and its neighbour got no answer.
 
-**Cause.** The [default quota](../quotas.md#the-default) went by the leader's disk alone.
+**Cause.** The [default quota](../design/quotas.md#the-default) went by the leader's disk alone.
 
 **Fix.** A node whose disk would limit a vat tells its fellow replicas, each second. A leader takes the limit that most of the kernel's replicas allow, if that is below its own.
 

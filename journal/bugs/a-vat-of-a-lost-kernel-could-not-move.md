@@ -6,6 +6,6 @@ Found by: a review of the project's known faults.
 
 **Cause.** A move settles once the vat's birth kernel has recorded it.
 
-**Fix.** From cluster version 5, a [stand-in](../standing-in.md) records it. The random runs now demand that every retirement ends after a loss.
+**Fix.** From cluster version 5, a [stand-in](../design/standing-in.md) records it. The random runs now demand that every retirement ends after a loss.
 
-**Tests.** `LimitsOfAbandoningTest.aVatThatALostKernelMadeCanMoveAgain`, `EscapedVatsTest.itMovesOn*` and `DrainsAfterALossTest.onceTheVersion*`.
+**Tests.** `LimitsOfAbandoningTest.aVatThatALostKernelMadeCanMoveAgain`, `EscapedVatsTest.anEscapedVatMovesOnWhileItWaitsAndLeavesNoRowWhenItEnds` and `DrainsAfterALossTest.aDrainRetiresAKernelThatHasAVatWhichALostKernelMade`.

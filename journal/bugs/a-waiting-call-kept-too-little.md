@@ -6,7 +6,7 @@ Found by: an independent test of the fixes for streams, on real nodes.
 
 **Cause.** The promises in an answer shared what was left of its room equally, so the room halved at each link.
 
-**Fix.** All of a message's tickets share [one room](../streams.md). When its vat moves, new answers follow the frames that bring the old ones, so that they cannot take the same room twice.
+**Fix.** All of a message's tickets share [one room](../design/streams.md). When its vat moves, new answers follow the frames that bring the old ones, so that they cannot take the same room twice.
 
 **Cost.** One more small row for each waiting message with unresolved promises, from cluster version 5.
 

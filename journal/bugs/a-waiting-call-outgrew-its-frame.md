@@ -6,6 +6,6 @@ Found by: an independent check of clients' requests against the promises, on rea
 
 **Cause.** The call's tickets took in every answer, and all were put into its next frame.
 
-**Fix.** Each ticket has a share of 16 MiB. A larger answer is [left at its home](../streams.md), and asked for again when the call moves or is delivered.
+**Fix.** Each ticket has a share of 16 MiB. A larger answer is [left at its home](../design/streams.md), and asked for again when the call moves or is delivered.
 
 **Test.** `StreamsTest.aWaitingCallDoesNotOutgrowItsFrame`, and `RandomRunsTest.everyPromiseHoldsAtTheNewestVersion` with small caps.

@@ -11,6 +11,6 @@ The survey decides, and not the kernel, since the lost kernel may have passed th
 
 **Cost.** One row for each such answer, until that survey.
 
-**Later.** 0.6.0 [drains the links first](../abandoning.md#draining-before-repairing), and keeps answers with references too.
+**Later.** 0.6.0 [drains the links first](../design/abandoning.md#draining-before-repairing), and keeps answers with references too.
 
-**Tests.** `EscapedVatsTest.itGets*`.
+**Tests.** `EscapedVatsTest.anEscapedVatGets*`.

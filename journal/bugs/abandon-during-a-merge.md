@@ -10,6 +10,6 @@ those frames and for the repairs in any case.
 
 **Cost.** None.
 
-**Test.** `LossDuringMergeTest`. The seed that found it also passes, on the build of that day with this fix.
+**Test.** `LossDuringMergeTest` (since renamed or removed). The seed that found it also passes, on the build of that day with this fix.
 
 Found by: the seeded runs in the simulator.

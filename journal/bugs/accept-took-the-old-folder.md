@@ -11,4 +11,4 @@ Found by: an independent test of the operator's tools, which ran the manual's st
 Checking `status` alone would pass too soon, since it goes by the same check-in. An exact check needs the folder's id in the node's report or in the request.
 Without that, a longer `check_in` than the default leaves a node that answers `status` and cannot reach the map.
 
-**Tests.** `FolderAcceptanceTest`. The request has since come to [name the folder](../folder-ids.md), in place of the wait.
+**Tests.** `FolderAcceptanceTest`. The request has since come to [name the folder](../design/folder-ids.md), in place of the wait.

@@ -6,7 +6,7 @@ Found by: an independent test of programs and upgrades, on real nodes.
 
 **Cause.** The check looked only at the component's type.
 
-**Fix.** It [follows the constructor](../what-migrations-must-prove.md) with zero or nothing for that component, and asks for a migration if that may lead to a throw.
+**Fix.** It [follows the constructor](../design/what-migrations-must-prove.md) with zero or nothing for that component, and asks for a migration if that may lead to a throw.
 
 **Cost.** A check that it cannot work out, such as one that compares two components, needs `--vouch record:COMPONENT`.
 

@@ -6,6 +6,6 @@ Found by: a review of the manual against the size of cluster that is promised.
 
 **Cause.** Only the leader had the rows at the cut, and it dropped them when it stopped leading. A reader could not say where it was, so a broken connection was fatal too.
 
-**Fix.** The leader marks the cut in its log, and every replica keeps a view from there. A reader goes on at any of them. See [the design](../backup.md#a-cut-that-outlives-its-leader).
+**Fix.** The leader marks the cut in its log, and every replica keeps a view from there. A reader goes on at any of them. See [the design](../design/backup.md#a-cut-that-outlives-its-leader).
 
 **Test.** `KeptCutTest` and `CutTest.aBackupEndsThough*`.

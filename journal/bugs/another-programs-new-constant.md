@@ -11,4 +11,4 @@ Another kind of thing still fails it, and so does any unreadable value in a step
 
 **Cost.** A callback that answers with an unknown constant parks the step that called it, and so does a caller's promise that such a step is also given. Parking loses nothing, and an operator can fail the step.
 
-**Replaced** by [parking the step alone](../unreadable-results.md).
+**Replaced** by [parking the step alone](../design/unreadable-results.md).

@@ -4,10 +4,10 @@
 
 **Cause.** [An earlier fix](answer-overtook-a-held-request.md) made an answer follow its method's held plain calls, and all that the deciding thread had sent. The decision of a returned promise followed them too.
 
-**Fix.** An answer waits for no first request's promises: the request is [sent early](../early-requests.md) instead. Narrowing the rules, which was tried first, still hung a method whose own `once` needed its answer.
+**Fix.** An answer waits for no first request's promises: the request is [sent early](../design/early-requests.md) instead. Narrowing the rules, which was tried first, still hung a method whose own `once` needed its answer.
 
-**Tests.** `HeldAnswersTest.itPasses*`, `itEndsThough*`, `itsRequestsMayWait*` and `requestsOnThePromise*`.
+**Tests.** `HeldAnswersTest.itPasses*` (since renamed or removed), `itEndsThough*`, `itsRequestsMayWait*` and `requestsOnThePromise*`.
 
 Found by: an independent test of that fix, by a model.
 
-**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.
+**Later.** [`once` now waits in its caller](../design/once-waits.md), which ended held requests and replaced their tests.

@@ -8,4 +8,4 @@ Found by: an independent test of clients on real nodes.
 
 **Fix.** Each piece of work keeps the time at which it came.
 
-**Test.** `EarlyRequestsTest.severalRepeatsShareThatMinute`.
+**Test.** `EarlyRequestsTest.severalRepeatsShareThatMinute` (since renamed or removed).

@@ -6,6 +6,6 @@ Found by: a reading of the journal, and then simulated clusters.
 
 **Cause.** Each entry was saved only by the group that made its change, and a backup had no rows of the keepers.
 
-**Fix.** From cluster version 5, entries get [second copies](../audit-log.md#second-copies), and the manifest has the keepers'.
+**Fix.** From cluster version 5, entries get [second copies](../design/audit-log.md#second-copies), and the manifest has the keepers'.
 
 **Test.** `LostAuditEntriesTest`.

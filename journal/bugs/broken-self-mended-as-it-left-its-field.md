@@ -12,4 +12,4 @@ A turn's own fields are saved before its rows, steps, new objects and result, so
 
 **Cost.** One short-lived entry, in a turn that drops a broken reference to its own object. No format changes. A leader of 0.4.0 still forgets the break.
 
-**Test.** `CapsTest.itStaysBrokenIfOneTurnMovesItOutOfItsField` and `itIsPassedOnAsBrokenByTheTurnThatLetsGoOfIt`.
+**Test.** `CapsTest.aCutReferenceStaysBrokenIfOneTurnMovesItOutOfItsField` and `aCutReferenceIsPassedOnAsBrokenByTheTurnThatLetsGoOfIt`.

@@ -6,7 +6,7 @@ Found by: a model that read the fix for [later calls](restore-misreported-calls-
 
 **Cause.** A call of version 4 has no room for an id, so it got a fresh one only on reaching its client or service.
 
-**Fix.** After the raise, such a call is [named after the place where it waits](../ids-across-restores.md). A backup has that place, or the id that came of it.
+**Fix.** After the raise, such a call is [named after the place where it waits](../design/ids-across-restores.md). A backup has that place, or the id that came of it.
 
 **Cost.** One small row for each kernel.
 

@@ -32,6 +32,6 @@ A promise that is passed during the wait and again after it reaches a vat as two
 | Pass the promise itself | The recipient's calls could overtake the first request's. |
 | Keep a nameless session after `close()` until its stand-ins have settled | Its promises break only when it ends, and the first request's target may be waiting for one of them. |
 
-**Later.** [Keyed requests now wait in the client](../keyed-requests.md), which ended this.
+**Later.** [Keyed requests now wait in the client](../design/keyed-requests.md), which ended this.
 
 **Tests.** `OrderBehindRepeatsTest` and `RandomRetriesTest`.

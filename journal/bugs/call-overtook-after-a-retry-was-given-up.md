@@ -21,4 +21,4 @@ A retry also holds back nothing on the handles that its first request has called
 
 **Test.** `EarlyRequestsTest`, from `theyAllRunInOrder*` to `aWaitForRoomBehind*`.
 
-**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.
+**Later.** [`once` now waits in its caller](../design/once-waits.md), which ended held requests and replaced their tests.

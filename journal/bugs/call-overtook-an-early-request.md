@@ -1,6 +1,6 @@
 # A call overtook a request that was sent early
 
-Found by: a review of the change that [sends requests early](../early-requests.md).
+Found by: a review of the change that [sends requests early](../design/early-requests.md).
 
 **How it showed.** A key's first request waited in the cluster for its target. A retry that had the object itself got `UNKNOWN`, and the next call on that object ran before the first request.
 
@@ -8,7 +8,7 @@ Found by: a review of the change that [sends requests early](../early-requests.m
 
 **Fix.** The client knows which keys were sent early, and holds their retries until the session says that the first request has gone on. If such a retry is given up, so are the calls behind it.
 
-**Test.** `EarlyRequestsTest.callsAfterARetryFollowAFirstRequestThatStillWaits` and `theyFailWithTheRetryIfThatHoldsUpAnAnswer`.
+**Test.** `OrderBehindEarlyRequestsTest` and `theyFailWithTheRetryIfThatHoldsUpAnAnswer`.
 
 **What that missed.** An independent test of the fix on real nodes found three more ways.
 
@@ -18,4 +18,4 @@ Found by: a review of the change that [sends requests early](../early-requests.m
 
 A decision that was behind the retry is sent once that has failed, so the calls on its promise overtake too. A review of the second case found it. This is open, and needs the same cure: `norDoesACallOnAPromiseWhoseDecisionWasBehindIt`.
 
-**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.
+**Later.** [`once` now waits in its caller](../design/once-waits.md), which ended held requests and replaced their tests.

@@ -10,4 +10,4 @@ Found by: an independent check of the record, with killed clients.
 
 **Cost.** Such a call waits as if it had passed the value itself.
 
-**Test.** `EarlyRequestsTest.aKeyedCallIsNotConfirmedBefore*`, `aRequestIsNotSentEarlier*`.
+**Test.** `OnceWaitsTest.aConfirmedCallKeepsAnArgumentThatWasDecidedAfterIt`, `aRequestIsNotSentEarlier*`.

@@ -13,6 +13,6 @@ The kernel would have to make and count a refused request's results, which chang
 
 **Cost.** None.
 
-**Later.** The kernel now [makes those results](../keyed-requests.md#the-design), and the call is delivered.
+**Later.** The kernel now [makes those results](../design/keyed-requests.md#the-design), and the call is delivered.
 
 **Tests.** `BehindRefusalsTest`.

@@ -14,4 +14,4 @@ One case cannot be decided, and is a known issue. Two turns add 30 to the only c
 
 **Tests.** `UnsavedChangesTest`, `OutdatedCopiesTest`.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

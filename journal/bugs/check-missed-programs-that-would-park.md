@@ -10,6 +10,6 @@ Found by: a review of what the journal admitted.
 
 **Cost.** It loads every stored version of a program.
 
-**Still open.** Such programs [do stop](../upgrades-that-prove.md#what-no-longer-runs) until they are changed. No jar shows whether a program saves a library's collection, or whether a client holds an old timer.
+**Still open.** Such programs [do stop](../design/upgrades-that-prove.md#what-no-longer-runs) until they are changed. No jar shows whether a program saves a library's collection, or whether a client holds an old timer.
 
 **Tests.** `SavedProgramsTest.aProgramThatWouldNowBeRefused*`. Its `everyProgramThatTheThirdReleaseRanGoesOnRunning` is expected to fail.

@@ -13,4 +13,4 @@ Making the record again from its own components was tried first, to see whether 
 
 **Tests.** `UnsavedChangesTest.aBatchThatWasTaken*`, `aPaymentToOneself*`, `PlainRecordsTest`. `soMayOneFromARecordThatCopies` is expected to fail.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

@@ -25,4 +25,4 @@ lists no tables, so if it has unknown rows, each of its empty tables counts as n
 The second would need a record of each class-path version, written without any turn of the class, and nodes that restart one by one run several at once.
 A record that a twin's turn wrote would not do: the twin can be in another kernel, and the two versions can differ on purpose, with no `--allow-removals` to say so.
 
-**Tests.** `VersionsTest.aTableThatTookAFieldsPlace*` and `SleepingObjectsTest.onTheClassPathASleeper*` are expected to fail. The fix has `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` and its neighbours.
+**Tests.** `VersionsTest.aTableThatTookAFieldsPlace*` (since renamed or removed) and `SleepingObjectsTest.onTheClassPathASleeper*` (since renamed or removed) are expected to fail. The fix has `VersionsTest.onTheClassPathWhatIsNewMustNotBeWhatIsGone` (since renamed or removed) and its neighbours.

@@ -9,6 +9,6 @@ The client could not open a new session by itself: it may have sent requests, an
 
 **Cost.** That row, and the leases' serial numbers are not lent again.
 
-**Tests.** `TakeOverTest.aClientThatIsCutOff*`, `whatItSendsMeanwhile*` and `itStillExpires*`.
+**Tests.** `TakeOverTest.aClientThatIsCutOff*`, `whatAClientSendsWhileItIsCutOffRunsOnceEvenUnderAnotherLeader` and `anUnnamedSessionWhoseClientIsCutOffExpires`.
 
 Found by: a model that read the code.

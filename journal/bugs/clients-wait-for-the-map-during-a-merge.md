@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** One new message to clients.
 
-**Test.** `RetirementTest.aRegionThatIsCutOffFromTheMapDuringAMergeServesItsOwnClients`. It now waits for the merge to begin before it looks at the kernel, which has no leader for a moment while it moves to its heir's node. It also restarts that node during the cut, and starts a new client.
+**Test.** `RetirementTest.aRegionThatIsCutOffFromTheMapDuringAMergeServesItsOwnClients` (since renamed or removed). It now waits for the merge to begin before it looks at the kernel, which has no leader for a moment while it moves to its heir's node. It also restarts that node during the cut, and starts a new client.

@@ -6,7 +6,7 @@ Found by: an independent test of storage.
 
 **Cause.** One compaction could write all of a kernel's rows again before it deleted any.
 
-**Fix.** Compaction is [by levels of small tables](../checkpoints.md#compaction-by-levels).
+**Fix.** Compaction is [by levels of small tables](../design/checkpoints.md#compaction-by-levels).
 
 **Test.** `RocksCheckpointTest.noCompactionNeedsRoomForMostOfTheRows`.
 

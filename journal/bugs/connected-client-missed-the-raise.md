@@ -8,4 +8,4 @@
 
 **Fix.** At a raise, a node asks each session's client that knows the new version to connect again. Sessions go on, as after any lost connection.
 
-**Test.** `EarlyRequestsTest.aClientThatWasConnectedBefore*`
+**Test.** `EarlyRequestsTest.aClientThatWasConnectedBefore*` (since renamed or removed)

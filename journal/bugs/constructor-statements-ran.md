@@ -20,4 +20,4 @@ Any other statement, such as `opened = now()`, goes on as it did. Parking those 
 The two class files differ only in one line's number, and neither says where its class begins. Counting both as unclear was built and taken out: it passes the test, but refused five correct upgrades
 in `FirstValuesTest`, such as `long n = 2L * early` on its class's line, and would park the sleepers of such a program that runs now. A method on an earlier line would show some of these constructors, but not one that comes first.
 
-**Tests.** `FirstValuesTest.anyOtherFirstValue*`. Line numbers are [no longer read](../upgrades-that-prove.md#first-values).
+**Tests.** `FirstValuesTest.anyOtherFirstValue*`. Line numbers are [no longer read](../design/upgrades-that-prove.md#first-values).

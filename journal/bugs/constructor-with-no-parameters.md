@@ -15,4 +15,4 @@ Neither happens if both readings agree: the value is the type's default, or the 
 
 **Cost.** A sleeper of such a program, which the second release answered for, is parked until an upgrade whose migration begins by assigning the field.
 
-**Tests.** `FirstValuesTest.anyOtherFirstValue*`. Line numbers are [no longer read](../upgrades-that-prove.md#first-values).
+**Tests.** `FirstValuesTest.anyOtherFirstValue*`. Line numbers are [no longer read](../design/upgrades-that-prove.md#first-values).

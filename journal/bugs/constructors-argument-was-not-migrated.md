@@ -1,6 +1,6 @@
 # A record that a constructor took as an `Object` was not migrated
 
-Found by: an independent test of the fixes for [records without their types](../untyped-records.md).
+Found by: an independent test of the fixes for [records without their types](../design/untyped-records.md).
 
 **How it showed.** A vat made a generic holder with a `Money`. After `Money` gained a migration, reading what the holder gave back failed with `WrongType`.
 
@@ -11,4 +11,4 @@ A client can write its blueprint before it knows the cluster's version, and stil
 
 **Cost.** About 11 bytes for each class of record in a blueprint.
 
-**Tests.** `UntypedRecordsTest.oneThatAVatGave*`, `aBlueprintNamesNoClassesBeforeTheRaise`. `oneThatAClientGave*` is expected to fail.
+**Tests.** `UntypedRecordsTest.aRecordThatAVatGaveToAConstructorIsMigrated`, `aBlueprintNamesNoClassesBeforeTheRaise`. `aRecordThatAClientGaveToAConstructorIsMigrated` is expected to fail.

@@ -8,4 +8,4 @@ Found by: an independent test of mixed clusters, on real nodes.
 
 **Fix.** At cluster version 4, the leader asks such a node with an empty request. Every release sends its map's version before it answers one.
 
-**Test.** `LostMapVersionsTest.atVersionFourTheNodeBehindIt*`.
+**Test.** `LostMapVersionsTest.atVersionFourTheNodeBehindIt*` (since renamed or removed).

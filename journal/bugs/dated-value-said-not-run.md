@@ -8,8 +8,8 @@
 
 **Cost.** Another request with such a promise gets `UNKNOWN` too, where it got `NOT_RUN`.
 
-**What is left.** A session does not parse values. If it finishes an [early request](../early-requests.md) for a client that has died, the notes count, and the retry gets `UNKNOWN`. A client of 0.4.0 still counts them, so if its request passes a promised value, the session makes a difference `UNKNOWN`.
+**What is left.** A session does not parse values. If it finishes an [early request](../design/early-requests.md) for a client that has died, the notes count, and the retry gets `UNKNOWN`. A client of 0.4.0 still counts them, so if its request passes a promised value, the session makes a difference `UNKNOWN`.
 
-**Tests.** `PromisedValuesTest` and `RulesTest.anEarlierClientsRetry*`.
+**Tests.** `PromisedValuesTest` and `RulesTest.anEarlierClientsRetry*` (since renamed or removed).
 
 Found by: an independent test of the clients, by a model.

@@ -8,6 +8,6 @@
 
 **Costs.** The static fields of a jar with libraries are checked twice.
 
-**Since then** the exemption has been [removed](../upgrades-that-prove.md#what-no-longer-runs). `LibrariesTest.aStaticCacheThatAnEarlierReleaseDeployed*` shows that such vats wait.
+**Since then** the exemption has been [removed](../design/upgrades-that-prove.md#what-no-longer-runs). `LibrariesTest.aStaticCacheThatAnEarlierReleaseDeployed*` shows that such vats wait.
 
 Found by: a model that tried to break earlier fixes.

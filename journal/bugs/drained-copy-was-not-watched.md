@@ -10,4 +10,4 @@ Found by: an independent test of [the fix for harmless drains](harmless-drain-wa
 
 **Test.** `UnsavedChangesTest.aCopyThatWasDrainedIsStillWatched`.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

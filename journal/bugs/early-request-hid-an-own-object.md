@@ -1,6 +1,6 @@
 # A true retry failed if its first request was sent early
 
-**How it showed.** With no fault, and in one process, a retry of `once` got `KeyReused`, as `UNKNOWN`. Its first request had been [sent early](../early-requests.md), with a promise that then settled to an unpublished object of the client's, or to a lane that a vat handed back.
+**How it showed.** With no fault, and in one process, a retry of `once` got `KeyReused`, as `UNKNOWN`. Its first request had been [sent early](../design/early-requests.md), with a promise that then settled to an unpublished object of the client's, or to a lane that a vat handed back.
 
 **Cause.** The session finishes an open sum with the kernel's name of each object. The client counts those two kinds by other numbers. So neither the retry nor the client's own later fingerprint matched the finished sum.
 

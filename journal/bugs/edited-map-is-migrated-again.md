@@ -1,6 +1,6 @@
 # An edited map was migrated again
 
-Found by: an independent test of the fixes for [records without their types](../untyped-records.md).
+Found by: an independent test of the fixes for [records without their types](../design/untyped-records.md).
 
 **How it showed.** A vat kept JSON as a `Map`, and set its amount to 700 cents after a migration from euros. 70,000 were paid.
 

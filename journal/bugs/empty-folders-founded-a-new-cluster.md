@@ -23,7 +23,7 @@ and the systemd unit has a second state folder for that. Founders that cannot wr
 So a fix must give the first start an input that later ones lack, and only the operator can: that is the first option above, which stops every cluster that is founded by the releases' manuals. The clock is no such input, since
 nothing says when the first start is due.
 
-**Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` and the two after it, and `SparesTest`. `norIsOneThatLosesItsSparesToo` wipes whole machines, and is expected to fail: only an explicit first start could tell them from new ones.
+**Tests.** `ForgottenPastTest.aClusterThatLosesEveryDataFolderIsNotFoundedAgain` (since renamed or removed) and the two after it, and `SparesTest` (since renamed or removed). `norIsOneThatLosesItsSparesToo` wipes whole machines, and is expected to fail: only an explicit first start could tell them from new ones.
 The simulator's `destroy` still does that, so the other tests and the random runs get no help from spares.
 
-**Later.** [`vatline init`](../founding.md) replaced the spares and these tests.
+**Later.** [`vatline init`](../design/founding.md) replaced the spares and these tests.

@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** None.
 
-**Test.** `WrongFolderTest.aKernelWhoseOnlyReplicaIsEmptyCanBeAbandonedWhileItsNodeRuns`. `ForgottenPastTest.norDoesOneThatIsBeingRetired` now retires its kernel before the empty one counts as down, since a sound heir is chosen after that.
+**Test.** `WrongFolderTest.aKernelWhoseOnlyReplicaIsEmptyCanBeAbandonedWhileItsNodeRuns`. `ForgottenPastTest.norDoesOneThatIsBeingRetired` (since renamed or removed) now retires its kernel before the empty one counts as down, since a sound heir is chosen after that.

@@ -12,6 +12,6 @@ It forgets the folder of a node that runs 0.4.0, which shows none.
 
 **Cost.** At version 4, a disk that is replaced while the map's node is down costs that node's kernels one override.
 
-A witness that the old folder never met [cannot be checked](../losses-with-no-fix.md#an-empty-witness-that-the-folder-never-met).
+A witness that the old folder never met [cannot be checked](../design/losses-with-no-fix.md#an-empty-witness-that-the-folder-never-met).
 
-**Tests.** `ForgottenPastTest.norByOneAtVersionFour`, and the two after it.
+**Tests.** `ForgottenPastTest.norByOneAtVersionFour` (since renamed or removed), and the two after it.

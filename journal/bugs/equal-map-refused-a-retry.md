@@ -1,6 +1,6 @@
 # `once` refused a retry that had an equal map of another class
 
-**Found by** an independent test of the change that [added shapes](../comparing-requests.md), on real nodes. No release did this.
+**Found by** an independent test of the change that [added shapes](../design/comparing-requests.md), on real nodes. No release did this.
 
 **How it showed.** One process passed a `HashMap`, and the next an equal `TreeMap`. It got `KeyReused`. So did a `TreeSet`, an `EnumSet` and an `EnumMap`.
 

@@ -8,7 +8,7 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fixed.** The failure now says that a JavaScript object was not called.
 
-**Kept, as a [stated rule](../../docs/guarantees.md#errors).** The call is still not delivered. Sending the promise itself does not help: Cap'n Web 0.12's `deliverCall` awaits every promise in the arguments, and does not call the method if one rejects.
+**Kept, as a [stated rule](../../docs/develop/failures.md#did-the-call-run).** The call is still not delivered. Sending the promise itself does not help: Cap'n Web 0.12's `deliverCall` awaits every promise in the arguments, and does not call the method if one rejects.
 An `Error` in the promise's place would be delivered, but today's listeners would take it for the payment's result. So they would a stub that fails when it is called, since reading a stub's property never throws.
 A call that fails and says so is the lesser harm. A vat can wait for the promise in a step, and send its outcome as data.
 

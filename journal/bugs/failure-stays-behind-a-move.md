@@ -25,4 +25,4 @@ That covers a service's failures, returned failures and refused sends.
 
 **What has no vat** stays with its kernel: a failure of a session, a host or an ended vat, a call from another kernel that reached no object, results of several vats that were let go on one unresolved promise, and all that was listed before the raise.
 
-**Tests.** `MovedFailuresTest`. `oneWithNoCallOutlivesThatKernelToo` now passes.
+**Tests.** `MovedFailuresTest`. `aFailureWithNoCallOutlivesThatKernelToo` now passes.

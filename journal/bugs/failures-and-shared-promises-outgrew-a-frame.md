@@ -6,7 +6,7 @@ Found by: a model that tried to break its own fix for streams.
 
 **Cause.** Neither kind of answer was ever left at its home, since either can close a ring of counts.
 
-**Fix.** Past 24 MiB [they are](../streams.md), from cluster version 5. Word of a loss is still always taken.
+**Fix.** Past 24 MiB [they are](../design/streams.md), from cluster version 5. Word of a loss is still always taken.
 
 **Cost.** A ring that leads to over 24 MiB is not freed. That leak is a known issue.
 

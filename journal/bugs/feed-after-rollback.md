@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Tests.** `FeedsTest.afterARollbackAnEntryIsHandedOutWholeAndCanBeAcknowledged`.
+**Tests.** `FeedsTest.afterARollbackAnEntryWithANewComponentWaitsForTheVersionThatKnowsIt`.
 
 Found by: an independent review of cedfcb98, by models.

@@ -4,10 +4,10 @@
 
 Found by: a review of the project's known faults.
 
-**Cause.** A full share always gave up its oldest entry. Refusing had been [ruled out](../audit-log.md#trimming) for the whole log, since a script could then stop everyone for ten years.
+**Cause.** A full share always gave up its oldest entry. Refusing had been [ruled out](../design/audit-log.md#trimming) for the whole log, since a script could then stop everyone for ten years.
 
 **Fix.** With shares, a refusal stops only one holder's one action. So the turn that starts a change of a program or a service fails if its entry pushes out one of the last 30 days. No row changes its form, and a leader of 0.4.0 still drops.
 
-That left ends, moves, decisions and the map's changes. Since 0.6.0 [they are refused too](../audit-log.md#trimming), whatever the age of the entries.
+That left ends, moves, decisions and the map's changes. Since 0.6.0 [they are refused too](../design/audit-log.md#trimming), whatever the age of the entries.
 
 **Tests.** `LostAuditEntriesTest.aHolder*` and `aChangeThatTheLog*`.

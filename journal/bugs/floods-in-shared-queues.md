@@ -16,4 +16,4 @@ Found by: an independent tester (a model), on real nodes.
 from 10.3 s to 4.2 s, in single runs. That was not kept. A window counts bytes and not work, never stops its source, and cannot touch what one turn sends, so the wait had no bound. It would also slow every
 other call from those sources to that kernel. A queue for each caller was not built: it must keep the order of requests whose callers have heard from each other.
 
-**Test.** `BystandersTest`, and `SendQueueTest.aLongBacklog*`. What stayed open here was [mended later](../busy-neighbours.md).
+**Test.** `BystandersTest`, and `SendQueueTest.aLongBacklog*`. What stayed open here was [mended later](../design/busy-neighbours.md).

@@ -17,4 +17,4 @@ So something outside the kernel's folders must save each commit before it is con
 
 Every witness that does exist is used. A client that saw the commit ends, and a peer that had a frame from it [stops the kernel before it takes another](new-calls-took-lost-numbers.md).
 
-**Test.** `ForgottenPastTest.foldersThatAllGoBackUnwitnessedServeAsTheyWere` asserts this, which is [now a stated guarantee](../founding.md).
+**Test.** `ForgottenPastTest.foldersThatAllGoBackUnwitnessedServeAsTheyWere` asserts this, which is [now a stated guarantee](../design/founding.md).

@@ -6,8 +6,8 @@ Found by: an independent test of clients on real nodes.
 
 **Cause.** A decision counted as an answer only if a method had returned that very promise.
 
-**Fix.** The client no longer traces how an answer depends on a promise. [Any promise that was used before an answer](../early-requests.md) may complete it.
+**Fix.** The client no longer traces how an answer depends on a promise. [Any promise that was used before an answer](../design/early-requests.md) may complete it.
 
-**Test.** `HeldAnswersTest.itFollowsOneHoweverItDependsOnALaterDecision`.
+**Test.** `AnswersFollowSendsTest.anAnswerFollowsARequestHoweverItDependsOnALaterDecision`.
 
-**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.
+**Later.** [`once` now waits in its caller](../design/once-waits.md), which ended held requests and replaced their tests.

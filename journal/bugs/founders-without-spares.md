@@ -11,6 +11,6 @@ The map's only replica has nobody to refill from, and nobody to let `status` in,
 
 **Cost.** A new cluster needs spares that can be written. Running clusters and restores do not. A cluster that ran without spares is still founded again if they become writable just when all its folders are empty.
 
-**Tests.** `ForgottenPastTest.norIsOneThatCannotWriteSpares` and the three after it, and `SparesTest`.
+**Tests.** `ForgottenPastTest.norIsOneThatCannotWriteSpares` (since renamed or removed) and the three after it, and `SparesTest` (since renamed or removed).
 
-**Later.** [`vatline init`](../founding.md) replaced the spares and these tests.
+**Later.** [`vatline init`](../design/founding.md) replaced the spares and these tests.

@@ -9,6 +9,6 @@ resolved through a retiring kernel has its own answer fenced through that kernel
 
 **Cost.** During a merge, a late watch on such a promise is answered up to 250 ms later.
 
-**Test.** `LoopDuringMergeTest`.
+**Test.** `LoopDuringMergeTest` (since renamed or removed).
 
 Found by: the seeded runs in the simulator.

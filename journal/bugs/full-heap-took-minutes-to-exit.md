@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** One idle thread, and two regions of a heap of 512 MiB. The collections before the JVM throws its error are not shortened.
 
-**Test.** `LastResortTest.oneThatCannotFinishItsLastWordsExitsAllTheSame`.
+**Test.** `LastResortTest.aProcessThatCannotFinishItsLastWordsExitsAllTheSame`.

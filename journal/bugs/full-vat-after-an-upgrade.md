@@ -11,4 +11,4 @@ A later independent test found that a row's new component still counted, so a fu
 
 **Cost.** A refused turn loads its object and those rows twice.
 
-**Test.** `FullVatTest.itCanBeReadAfter*`, `UpgradedRowsTest`.
+**Test.** `FullVatTest.aFullVatCanBeReadAfterAnUpgradeThatAddsAField`, `UpgradedRowsTest`.

@@ -13,7 +13,7 @@
 Reading for more of the kind found three more. A deleted copy that is made again was doubted only as a voter, and not as a learner or a former voter. It was doubted only while it had no entry, and not
 until it had caught up. And a frozen leader could excuse it.
 
-**The fix** is one rule, which the [manual](../../docs/storage.md#the-rejoin-check) states. Each part follows from two facts:
+**The fix** is one rule, which the [manual](../../docs/internals/storage.md#the-rejoin-check) states. Each part follows from two facts:
 
 - Members change one at a time, and only after the last change has committed. So whoever holds a forgotten vote or acknowledgment is a voter, learner or former voter of the best log, unless a whole
   majority has forgotten a change. That takes a deleted copy beside the old disk. It shows as empty, and then the map names who has the group.

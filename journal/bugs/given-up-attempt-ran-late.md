@@ -14,4 +14,4 @@ Cancelling the stage was rejected. That marks a future as done without stopping 
 
 So a worker waits for one minute, and then logs a warning. The caller is told `UNKNOWN`, and no other lane is touched. The default policy gives nothing up.
 
-**Test.** `ServicesTest.anAttemptThatWasGivenUp*`, `aLaneWaitsForARunningAttempt*`, `aLaneWaitsAMinute*`, `aLaneDoesNotWait*` and `WorkersTest.aStageThatOutlastsItsTimeout*`. `LanesTest.aReceiverCanRefuse*` shows that a call's [position](../lanes.md#positions) lets the receiver refuse a longer one.
+**Test.** `ServicesTest.anAttemptThatWasGivenUp*`, `aLaneWaitsForARunningAttempt*`, `aLaneWaitsAMinute*`, `aLaneDoesNotWait*` and `WorkersTest.aStageThatOutlastsItsTimeout*`. `LanesTest.aReceiverCanRefuse*` shows that a call's [position](../design/lanes.md#positions) lets the receiver refuse a longer one.

@@ -8,4 +8,4 @@ Found by: an independent test of the operator's tools, by a model, on real nodes
 
 **Fix.** The mark comes last. Until then the folder has a file `restoring`, on which a node refuses to start.
 
-**Test.** `NodeCheckTest.oneWhoseRestoreWasInterrupted`.
+**Test.** `NodeCheckTest.aFolderWhoseRestoreWasInterruptedIsRefused`.

@@ -12,4 +12,4 @@ Both ways of being wrong are known issues. Nothing shows which copy a new collec
 
 **Tests.** `UnsavedChangesTest`, `OutdatedCopiesTest`.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

@@ -1,6 +1,6 @@
 # JSON that waited in the gateway skipped its migration
 
-Found by: an independent test of the fixes for [records without their types](../untyped-records.md).
+Found by: an independent test of the fixes for [records without their types](../design/untyped-records.md).
 
 **How it showed.** A call with 5 euros waited for another argument across a migration to cents, and paid 5 cents.
 

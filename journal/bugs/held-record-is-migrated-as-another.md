@@ -1,6 +1,6 @@
 # A record that a vat held as an `Object` was migrated as another
 
-Found by: an independent test of the fixes for [records without their types](../untyped-records.md).
+Found by: an independent test of the fixes for [records without their types](../design/untyped-records.md).
 
 **How it showed.** A vat kept a `Quote` of 500 cents as an `Object`, and passed it for a `Money`, which has a migration from euros. 50,000 cents were paid.
 

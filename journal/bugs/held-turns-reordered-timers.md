@@ -1,6 +1,6 @@
 # A turn with a large value put its vat's timers out of order
 
-**How it showed.** A turn that saves or sends over 128 KiB is [held](../large-values.md) while that is written. Reading that code against the promise that a vat's timers fire in the order of their times gave two cases, and
+**How it showed.** A turn that saves or sends over 128 KiB is [held](../design/large-values.md) while that is written. Reading that code against the promise that a vat's timers fire in the order of their times gave two cases, and
 a test confirmed each.
 
 - With no fault at all: the held turn sets a timer for 1 ms, and an older one comes due after 20 ms, while the value is still being written. The later one fired first.

@@ -10,4 +10,4 @@ Found by: an independent test on real nodes.
 
 **Tests.** `OperationsIT`.
 
-**Since 0.6.0** there is no note. [A node's key and the cluster's id](../founding.md#the-first-token-and-the-clusters-id) replace it.
+**Since 0.6.0** there is no note. [A node's key and the cluster's id](../design/founding.md#the-first-token-and-the-clusters-id) replace it.

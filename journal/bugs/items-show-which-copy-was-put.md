@@ -9,10 +9,10 @@ Found by: independent tests of [the check of copies](changes-to-copies-were-excu
 **Fix.** Items show it too, since each reading makes its own. `ItemOrigins` compares them place by place. A copy is watched if it gained an item that is not put while another copy's items are. It is excused if, wherever it changed, only its own items are put.
 Small numbers and constants are the same object in every copy, so they count only for the copy that `update` gave.
 
-Watching every change of the other copy would refuse a turn that filters one copy for what is due, and updates the row to the rest. [What is left](../copies-of-a-row.md) cannot be decided.
+Watching every change of the other copy would refuse a turn that filters one copy for what is due, and updates the row to the rest. [What is left](../design/copies-of-a-row.md) cannot be decided.
 
 **Cost.** A turn that adds to a second copy for its own use, and rebuilds the row from the first, now fails. It must copy it first, as it had to if the row was changed in place.
 
 **Tests.** `UnsavedChangesTest.aChangeToASecondCopy*`, `theItemsThatArePut*`, `orThatNothingIsLost`.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

@@ -1,6 +1,6 @@
 # Some JDK calls escaped a turn's limits
 
-Found by: the [sweep](../isolation.md#the-watchdog) of the JDK's methods, once it covered most of those that it had skipped.
+Found by: the [sweep](../design/isolation.md#the-watchdog) of the JDK's methods, once it covered most of those that it had skipped.
 
 **How it showed.** `new StringWriter(2_000_000_000)` filled the heap at once. So did a size given to `BufferedReader`, `SecureRandom.getSeed` or `OutputStreamWriter.write`, and a negative offset given to `ByteArrayInputStream`.
 Signing with a 16,384-bit RSA key and a long exponent ran for 7 to 17 s, and could not be stopped.

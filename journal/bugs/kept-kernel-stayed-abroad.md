@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** One more change of leader, or one more move, after such a cancellation.
 
-**Test.** `SpreadRetirementTest.aKernelThatIsKeptIsLedInItsOwnRegionAgain`.
+**Test.** `SpreadRetirementTest.aKernelThatIsOpenedAgainIsLedInItsNewRegion`.

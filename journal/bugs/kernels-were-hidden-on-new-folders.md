@@ -6,6 +6,6 @@ Found by: a review of the project's known faults.
 
 **Cause.** A folder was judged only by the kernels that it should have.
 
-**Fix.** [The map records each folder's id](../folder-ids.md).
+**Fix.** [The map records each folder's id](../design/folder-ids.md).
 
-**Tests.** `WrongFolderTest.noKernelIsHidden*`, `nothingMovesOnto*`, `itsKernelServesIf*` and `aDrainOntoReplacedDisks*`.
+**Tests.** `WrongFolderTest.noKernelIsHidden*`, `nothingMovesOnto*`, `aMovingKernelServesIfTheRealFolderIsBackBeforeItsOldNode` and `aDrainOntoReplacedDisks*`.

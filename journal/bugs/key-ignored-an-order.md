@@ -4,7 +4,7 @@
 
 **Cause.** Order was left out of the fingerprint on purpose, since `Map.of` has another in each JVM. The bytes are the same for both kinds of map.
 
-**Fix.** The objects are not. While it writes a value, the client notes which sets and maps have an order of their own, by their spliterators, which see through wrappers. From version 5 [a further sum](../comparing-requests.md) counts those orders, and another tells decimals from doubles.
+**Fix.** The objects are not. While it writes a value, the client notes which sets and maps have an order of their own, by their spliterators, which see through wrappers. From version 5 [a further sum](../design/comparing-requests.md) counts those orders, and another tells decimals from doubles.
 A difference is `UNKNOWN`, since a true retry may have filled its `LinkedHashMap` from a `Map.of`.
 
 At first orders were compared only if both requests had one. A key now also has a sum of all orders as they were written, so a `LinkedHashMap` matches a `HashMap` only in the order that the vat saw.

@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** That 403 waits for the key's shard. A result that has grown past what can be sent [is now given again](results-that-outgrew-an-answer.md).
 
-**Tests.** `PlainCallTest`, `KeyLifetimeTest.aNarrowerToken*`.
+**Tests.** `PlainCallTest` (since renamed or removed), `KeyLifetimeTest.aNarrowerToken*`.

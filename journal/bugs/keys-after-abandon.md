@@ -9,6 +9,6 @@ Taking such an old loss as long past would refuse nothing, but nothing says how 
 
 **Cost.** After the upgrade, such a cluster refuses those keys for one key's lifetime, unless an operator runs `abandon --forget-keys`.
 
-**Test.** `PlainCallTest`, and `AbandonTest.theWaitForLostKeysStartsWithTheFirstRefusalIfNothingStartedIt`.
+**Test.** `PlainCallTest` (since renamed or removed), and `AbandonTest.theWaitForLostKeysStartsWithTheFirstRefusalIfNothingStartedIt`.
 
 Found by: an independent review of cedfcb98, by models.

@@ -7,4 +7,4 @@ and the first got `KeyReused`. Only one ran, and both callers were told the trut
 
 **Fix.** Requests with one key wait in one line in `Holdback`. The new test fixes the order of the lookups.
 
-**Later.** [`once` now waits in its caller](../once-waits.md), which ended held requests and replaced their tests.
+**Later.** [`once` now waits in its caller](../design/once-waits.md), which ended held requests and replaced their tests.

@@ -15,6 +15,6 @@
 **Still open.** Class-path programs share one loader, since a second copy could not load a native library or bind a port again. Their deadlock costs a node's process and the
 parked turns. What a library keeps in a static field is still shared by a program's vats on one thread, and not undone.
 
-**Test.** `LibrariesTest`, `ClassPathProgramTest`. The first program that showed the shared cache is now refused at deployment, for its plain `put`. With the result of that call kept in a variable, it deploys and shows the same.
+**Test.** `LibrariesTest`, `ClassPathProgramTest` (since renamed or removed). The first program that showed the shared cache is now refused at deployment, for its plain `put`. With the result of that call kept in a variable, it deploys and shows the same.
 
 Found by: an independent review of cedfcb98, by models.

@@ -6,6 +6,6 @@ Found by: a reading of the journal.
 
 **Cause.** Listed libraries were trusted by their packages, and their code was not read.
 
-**Fix.** A new deployment or upgrade is [checked for counters, setters and assignments](../libraries.md#later-releases-of-listed-libraries) in them. State inside an object is still missed.
+**Fix.** A new deployment or upgrade is [checked for counters, setters and assignments](../design/libraries.md#later-releases-of-listed-libraries) in them. State inside an object is still missed.
 
-**Test.** `LibraryStateTest.stateThatALaterRelease*` and `aNewFieldOfAListedLibrary*`. Release 0.6.0 [lists fields instead](../libraries.md#later-releases-of-listed-libraries).
+**Test.** `LibraryStateTest.stateThatALaterRelease*` and `aNewFieldOfAListedLibrary*`. Release 0.6.0 [lists fields instead](../design/libraries.md#later-releases-of-listed-libraries).

@@ -13,4 +13,4 @@ Found by: an independent tester (a model), on real nodes.
 **Also found.** A restore lacks the entries of `retire`, `abandon` and `placement`. They are the map's, like those of tokens and nodes, and a backup has only the map's present state. The manual's list of what a restore loses
 had left them out, and now has them. The product did not change.
 
-**Test.** `ListsDuringAMergeTest`.
+**Test.** `ListsDuringAMergeTest` (since renamed or removed).

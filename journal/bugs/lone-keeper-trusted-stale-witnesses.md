@@ -11,4 +11,4 @@ Found by: an independent test on real nodes.
 Stopping those kernels while most nodes are down was the other way, but a partition would then stop a kernel that had not even restarted.
 The cost is that they wait after a restart of their node while any other is down. That is just the history in which the absent node may be the only witness.
 
-**Tests.** `ForgottenPastTest.itIsNotClearedByNodes*` and `anOldMapIsNotClearedWithoutTheNodeThatWasUpUntilAnOperatorOverridesIt`.
+**Tests.** `ForgottenPastTest.theOnlyKeeperIsNotClearedByNodesThatWereDownWhileItCommitted` and `anOldMapIsNotClearedWithoutTheNodeThatWasUpUntilAnOperatorOverridesIt`.

@@ -17,8 +17,8 @@ the receiver knows which vats the frames are for.
 
 | Option | Against it |
 |---|---|
-| Cap what one inbox counts as | Tried, at 256. A flood of 30,000 calls left its sender within two seconds, where 22,000 should have stayed. A hot vat's backlog would gather in its own kernel, which is [what grants prevent](../working-off-a-backlog.md). |
+| Cap what one inbox counts as | Tried, at 256. A flood of 30,000 calls left its sender within two seconds, where 22,000 should have stayed. A hot vat's backlog would gather in its own kernel, which is [what grants prevent](../design/working-off-a-backlog.md). |
 | Give a link back the bytes of frames that went to short inboxes | Not built. A flood that comes through a quick vat or waits at the gate would look harmless. |
 | Grants for each flow | Not built. It needs a new protocol, and stored frames do not say whose they are. |
 
-**Test.** `LongInboxTest`. What stayed open here was [mended later](../busy-neighbours.md#where-a-slow-vats-backlog-waits), by a form of the first option.
+**Test.** `LongInboxTest`. What stayed open here was [mended later](../design/busy-neighbours.md#where-a-slow-vats-backlog-waits), by a form of the first option.

@@ -1,6 +1,6 @@
 # Matching a long text broke one of the JDK's classes
 
-Found by: a model that looked for ordinary input which reaches [a known weakness](../errors-in-turns.md).
+Found by: a model that looked for ordinary input which reaches [a known weakness](../design/errors-in-turns.md).
 
 **How it showed.** A program matched `(\p{L}|1x)*` against a few thousand letters, and then one character from another plane of Unicode. At one length `CharacterData0E` could not be initialized, which ends a node.
 

@@ -4,7 +4,7 @@ Found by: a model that read the code.
 
 **How it showed.** A vat with hundreds of directory requests waiting sent `create`, and then told a vat beside it the name. That one's `lookup` failed with `NoSuchVat`.
 
-**Cause.** Callers [take turns](../busy-neighbours.md#the-directory) with their host by waiting at the gate. That kept each caller's order, and lost the order that one inbox had given to all. A turn of over 2,000 sends lost it too, since its last frames are put off.
+**Cause.** Callers [take turns](../design/busy-neighbours.md#the-directory) with their host by waiting at the gate. That kept each caller's order, and lost the order that one inbox had given to all. A turn of over 2,000 sends lost it too, since its last frames are put off.
 
 **Fix.** `NamedRequests` keeps a row for each name about which a request waits. A later request follows that name's waiting changes, and a change also follows its waiting reads. All such waits are for earlier positions on the kernel's own link, so they form no ring. It needs cluster version 5.
 

@@ -10,4 +10,4 @@ Found by: an independent comparison of upgrades with 0.4.0.
 
 **Cost.** None.
 
-**Test.** `ConstructorWorkTest.aMethodWhoseResultALoopIgnores*`.
+**Test.** `ConstructorWorkTest.anyChangeToAMethodThatALoopCallsNeedsAVouch`.

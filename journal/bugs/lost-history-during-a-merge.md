@@ -14,4 +14,4 @@ Found by: a model that read the code.
 **Still open.** The heir's vats end with it, and their copy can be exported but not restored. [An heir cannot drop a part of a hand-over](lost-retiring-kernel-took-its-heir.md), and a kernel that a peer contradicts
 [cannot go on](a-contradicted-kernel-stays-down.md), not even to finish one: it would ship counts that lack what its peers have been told.
 
-**Tests.** `OldFoldersInAMergeTest.bothCanBeAbandonedThoughTheirNodeRuns` and `ExportTest.soCanAnHeirThatIsMergingWithOne`. `theHeirsVatsOutliveIt` is expected to fail.
+**Tests.** `OldFoldersInAMergeTest.bothCanBeAbandonedThoughTheirNodeRuns` (since renamed or removed) and `ExportTest.soCanAnHeirThatIsMergingWithOne` (since renamed or removed). `theHeirsVatsOutliveIt` is expected to fail.

@@ -19,4 +19,4 @@ During the merge a dead or draining node's two replicas are rebuilt on one node,
 
 **Left.** The two are still abandoned together, so an `override` during a merge that costs one of them a commit which the other had seen [costs both](lost-history-during-a-merge.md).
 
-**Tests.** `LossOfARetiringKernelTest`. Its test of two nodes used to choose them once the merge had begun, and there are none such now. It chooses them before, under both placements and at ten moments, and reads the heir's vat afterwards. `LossDuringMergeTest` now has three replicas, since it cuts a path to only one of the two kernels. It still fails without its own fix.
+**Tests.** `LossOfARetiringKernelTest`. Its test of two nodes used to choose them once the merge had begun, and there are none such now. It chooses them before, under both placements and at ten moments, and reads the heir's vat afterwards. `LossDuringMergeTest` (since renamed or removed) now has three replicas, since it cuts a path to only one of the two kernels. It still fails without its own fix.

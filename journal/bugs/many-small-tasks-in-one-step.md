@@ -2,7 +2,7 @@
 
 Found by: the random runs at 69739fe7 (`sim --gathered --seed 293904463`).
 
-**How it showed.** One call of `Kernel.work` read 4,831 rows, where [2,500 are allowed](../bounded-steps.md).
+**How it showed.** One call of `Kernel.work` read 4,831 rows, where [2,500 are allowed](../design/bounded-steps.md).
 
 **Cause.** No task was large. Soon after a power cut, a leader passed calls down a line of forwarded promises, in tasks of up to about 100 reads each. `work` ended after 4,096 steps, 5,000 changes,
 4 MiB or a time limit. A read that finds no row counts toward none of the first three. A real node would have stopped at the time limit, but no time passes during simulated work.

@@ -18,4 +18,4 @@ Having the program's shard answer the question would have loaded a jar in each r
 **What still parks.** An order that some version could have meant. So does any while the kernel has no history, which is if the second release made the program's last change, and that was a rollback or
 followed a removal. `vatline deploy` with the running jar sends the history, and frees the object.
 
-**Since then** that search has been [removed](../upgrades-that-prove.md#what-no-longer-runs). `FirstReleaseOrdersTest` shows that such an object waits, and how it goes on.
+**Since then** that search has been [removed](../design/upgrades-that-prove.md#what-no-longer-runs). `FirstReleaseOrdersTest` shows that such an object waits, and how it goes on.

@@ -12,6 +12,6 @@ That table holds one instant at a time. At first, if a vat arrived with overdue 
 
 **Cost.** A row is written and deleted for each tied timer of a moved vat. There is a new space, and a new kind of alarm.
 
-**Test.** `MovedTimersTest`, `TimerLinesTest`. A vat's [own line](../busy-neighbours.md#timers) has since replaced that table.
+**Test.** `MovedTimersTest`, `TimerLinesTest`. A vat's [own line](../design/busy-neighbours.md#timers) has since replaced that table.
 
 Found by: an independent review of cedfcb98, by models.

@@ -6,6 +6,6 @@ Found by: a model that read the code.
 
 **Cause.** A move settles when all that its source had sent by the cut has passed. Frames do not say which vat sent them.
 
-**Fix.** It waits only for the frames that [its vat's entries name](../busy-neighbours.md#moves).
+**Fix.** It waits only for the frames that [its vat's entries name](../design/busy-neighbours.md#moves).
 
 **Test.** `StuckFramesTest.aMoveSettles*`.

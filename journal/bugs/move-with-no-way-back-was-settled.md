@@ -12,6 +12,6 @@ Found by: an independent tester (a model), on real nodes.
 **Cost.** A move that has no way back stays under way, and so does its drain or retirement, until the old nodes return or the targets' own kernels are mended. The kernel serves meanwhile.
 
 **Left.** With no way back, the kernel runs on the wrong folders. If those are swapped before its old nodes return, it waits until they are put back. Only the keepers know of the doubt, so a cure would have each
-hand-over in a kernel's log wait for them, and would still miss a target that restarts just after their word. `itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode` is expected to fail.
+hand-over in a kernel's log wait for them, and would still miss a target that restarts just after their word. `aMovingKernelServesIfTheRealFolderIsBackBeforeItsOldNode` is expected to fail.
 
 **Tests.** `WrongFolderTest.aMoveToWrongFoldersGoesBackWhileOneOfItsOldNodesIsDown` and `aMoveThatCannotGoBackYetDoesNotEnd`.

@@ -19,6 +19,6 @@ A check-in has one more field.
 **Left.** A node that held nothing, or that has refilled from the others, is the same as one with a new disk, which must be used. Swapping its folder is then the loss of a disk.
 The kernel gives no wrong answer: it waits until that folder is back. So does one whose targets restart too late for a check-in to come before the move ends.
 And so does one that is moved to a node whose own kernels are all moving, since a seat does not say which holders must have a moving kernel. Doubting each empty node that a kernel is leaving would cure that, but a move that has
-turned round leaves such nodes too, and two of those could wait for each other for ever. A leader's memory of who held what would not outlast it. [Folders' ids](../folder-ids.md) have since ended all but the late restart.
+turned round leaves such nodes too, and two of those could wait for each other for ever. A leader's memory of who held what would not outlast it. [Folders' ids](../design/folder-ids.md) have since ended all but the late restart.
 
 **Tests.** `WrongFolderTest`. Three of `MovesTest` moved a kernel to an old disk that lacked a second kernel, which is now called off. They retire that one first, and still fail without their own fixes.

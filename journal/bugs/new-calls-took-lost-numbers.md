@@ -16,4 +16,4 @@ Storing which frames were held back was tried first, and also cured the bug. But
 
 **Cost.** No waiting. After its first change of leader, each report that a kernel gets has about seven more bytes. One new row, and optional fields in a link's row and in its packets.
 
-**Tests.** `OverriddenPastTest.nor*` and `aCallArrivesOnceIfNothingWasLost`. Every scenario's restarting layout passes forks.
+**Tests.** `OverriddenPastTest.nor*` (since renamed) and `aCallArrivesOnceIfNothingWasLost`. Every scenario's restarting layout passes forks.

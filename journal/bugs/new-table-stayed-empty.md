@@ -6,7 +6,7 @@ Found by: an independent test of programs and upgrades, on real nodes.
 
 **Cause.** For a table or a field with an initializer, the check asked only whether the class gained a form. For other fields it asked whether the migration mentioned them.
 
-**Fix.** The migration from each form must [assign or fill it on every path](../what-migrations-must-prove.md), and go on doing so in later versions.
+**Fix.** The migration from each form must [assign or fill it on every path](../design/what-migrations-must-prove.md), and go on doing so in later versions.
 
 **Cost.** An empty migration or `--allow-removals` no longer lets such a field start empty. That takes `--vouch empty:FIELD`. An upgrade that an earlier release accepted goes on as it did: nothing records whether its deployer meant the zero.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Three nodes with one replica on four cores, under the load of `bench recover`, with the hot region cut off for 120 s. The backlog went on rising after the heal.
 
-**Cause and fix.** The backlog moved to the receiver's gate, where a call costs far more, and grants did not count it. [Working off a backlog](../working-off-a-backlog.md) has the changes that mended this, and their cost.
+**Cause and fix.** The backlog moved to the receiver's gate, where a call costs far more, and grants did not count it. [Working off a backlog](../design/working-off-a-backlog.md) has the changes that mended this, and their cost.
 Nothing further was needed. These single runs confirm it, on the same four cores of a busy machine.
 
 | Build | Scale | Frames at the heal | Afterwards |

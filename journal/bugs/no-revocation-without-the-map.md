@@ -6,6 +6,6 @@ Found by: a reading of the journal.
 
 **Cause.** The command sent denials only after the map had committed the revocation.
 
-**Fix.** It [sends them without the map](../revocation.md#closing-the-rest), and the nodes finish the revocation.
+**Fix.** It [sends them without the map](../design/revocation.md#closing-the-rest), and the nodes finish the revocation.
 
-**Test.** `RevocationTest.itCanBeRevokedWhileTheMapHasNoLeader`.
+**Test.** `RevocationTest.aTokenCanBeRevokedWhileTheMapHasNoLeader`.

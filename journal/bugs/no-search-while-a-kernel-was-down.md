@@ -6,6 +6,6 @@ Found by: a review of the project's known faults.
 
 **Cause.** The search demanded a cut of all kernels.
 
-**Fix.** From cluster version 5 it [leaves such kernels out](../cycles.md#while-a-kernel-is-down), and takes whatever they may have a part in to be alive. `cycles` still exits with 1 then.
+**Fix.** From cluster version 5 it [leaves such kernels out](../design/cycles.md#while-a-kernel-is-down), and takes whatever they may have a part in to be alive. `cycles` still exits with 1 then.
 
-**Tests.** `DeadlockSearchTest.itEndsADeadlockWhile*`, and three cases of `CycleCollectionTest` whose names have "Absent".
+**Tests.** `DeadlockSearchTest.aSearchEndsADeadlockWhileAKernelThatHasNoPartInItIsDown`, and three cases of `CycleCollectionTest` whose names have "Absent".

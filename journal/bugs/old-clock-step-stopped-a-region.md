@@ -1,6 +1,6 @@
 # A step of the clocks that was long over stopped `now()` in a region that was left alone
 
-Found by: an independent test of the [new rules on time](../clocks-of-many-sleepers.md), on real nodes. No release had it.
+Found by: an independent test of the [new rules on time](../design/clocks-of-many-sleepers.md), on real nodes. No release had it.
 
 **How it showed.** All six clocks stepped by 5 s. Half a minute later one region went down, and every `now()` in the other waited.
 

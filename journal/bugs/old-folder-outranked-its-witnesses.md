@@ -6,6 +6,6 @@ Found by: a review of [the earlier fix](old-folder-outlived-added-witnesses.md).
 
 **Cause.** The evidence was that a returning node brought a newer map, and it was kept in memory.
 
-**Fix.** [Witnesses show receipts](../witness-registers.md), and the verdict is a commit of the map.
+**Fix.** [Witnesses show receipts](../design/witness-registers.md), and the verdict is a commit of the map.
 
-**Tests.** `ForgottenPastTest.itAlsoStopsIfItsMapHasChangedMeanwhile` and `soItDoesIf*`.
+**Tests.** `ForgottenPastTest.anOldFolderStopsIfItsMapHasChangedMeanwhile` and `soItDoesIf*`.

@@ -2,7 +2,7 @@
 
 **Cause.** That release's hash counted such items in their order, and clients had stopped computing it.
 
-**Fix.** From version 5 a request with such a set carries [that hash too](../comparing-requests.md). Version 4 has no room for it.
+**Fix.** From version 5 a request with such a set carries [that hash too](../design/comparing-requests.md). Version 4 has no room for it.
 
 **Test.** `SavedKeysTest.aSetOfAlikeItemsInTheSameOrder*`.
 

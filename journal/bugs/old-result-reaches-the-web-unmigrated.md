@@ -6,6 +6,6 @@ Found by: an independent test of the clients and the web port.
 
 **Cause.** The gateway has no classes, so it showed the old form, and passed it on as a map.
 
-**Fix.** A result that JavaScript asked for before a migration, and passes on after it, is refused. A vat that returns a settled promise returns the migrated value. [Some old records are still shown as they are](../untyped-records.md#what-it-does-not-end).
+**Fix.** A result that JavaScript asked for before a migration, and passes on after it, is refused. A vat that returns a settled promise returns the migrated value. [Some old records are still shown as they are](../design/untyped-records.md#what-it-does-not-end).
 
 **Tests.** `UntypedRecordsTest.aSettledPromiseIsReturned*`.

@@ -10,4 +10,4 @@
 
 **Cost.** The directory answers two lookups for each one that a Java client makes outside a block, or returns from one. An answer that says whether it is a lane would end that, but older nodes could not give it.
 
-**Test.** `OnceWaitsTest.itDoesNotWaitForTheDirectory*`.
+**Test.** `OnceWaitsTest.onceDoesNotWaitForTheDirectoryOnceItsVatHasBeenFound`.

@@ -5,7 +5,7 @@ Found by: the random runs at 69739fe7 (`sim --seed 235169777`, and `--gathered -
 **How it showed.** A drain and a change of placement never ended. `status` said that a kernel had not started on east-0, and asked for `nodes accept east-0`.
 The manual promises that only a majority of new folders holds up a move, and the run's operator relied on that. So the product was wrong.
 
-**Cause.** Two rules disagreed. The planner lets a minority of a kernel's replicas be on [new folders](../folder-ids.md). But a node on a new folder opened no kernel whose replicas were all
+**Cause.** Two rules disagreed. The planner lets a minority of a kernel's replicas be on [new folders](../design/folder-ids.md). But a node on a new folder opened no kernel whose replicas were all
 moving, since it cannot know what folders the other targets are on. Moves that overtake each other make such a *whole move* without anyone asking for it. If the replicas then restarted, the
 kernel had no leader either, which was a known issue.
 

@@ -30,9 +30,9 @@ A third review narrowed three of those again.
 
 | What was excused | Now |
 |---|---|
-| A survivor whose last move had no clear answer counted as lost for the whole run. All objects of a vat that had left, and all answers from them, were excused for good | Every survivor has left by the last repair. The objects that it makes later are excused nothing, and a later call that reaches an older one must get its answer. References to older ones [may still be stranded](../../docs/recovery.md). |
+| A survivor whose last move had no clear answer counted as lost for the whole run. All objects of a vat that had left, and all answers from them, were excused for good | Every survivor has left by the last repair. The objects that it makes later are excused nothing, and a later call that reaches an older one must get its answer. References to older ones [may still be stranded](../../docs/operate/recovery.md). |
 | Any group was overridden if the cuts had lasted three seconds, or its node had ever restarted | `SecondFailures` goes by the cuts between the group's own nodes. The replica must have restarted within five seconds of the lost one's silence, with no second to ask it. Or a survivor of that group was away for three seconds. A replica that is reopened after an injected error counts as restarted. |
-| Whole clusters' timed runs knew nothing of load, so about one long run in 200 failed by a few milliseconds | The cause was [the cadence of batches](../stretched-batches.md), and not a link's pace. `BusyKernel` allows 5 ms after 400 turns in about a second, and 2 ms after a batch of 16. |
+| Whole clusters' timed runs knew nothing of load, so about one long run in 200 failed by a few milliseconds | The cause was [the cadence of batches](../design/stretched-batches.md), and not a link's pace. `BusyKernel` allows 5 ms after 400 turns in about a second, and 2 ms after a batch of 16. |
 
 A fourth tried the excuses against mutants.
 

@@ -19,4 +19,4 @@ A spare that the home always answered would need no new frame. But in overload e
 
 **Cost.** A commit in which a vat is given another kernel's unresolved promise writes one more row. Each such promise is looked up once more, and costs one small frame if it is still unresolved.
 
-**Test.** `CutOffKernelTest.aStepThatAwaits*` and `suchAStep*`.
+**Test.** `CutOffKernelTest.aStepThatAwaits*` and `aStepThatHearsOfItsPromisePastACutRunsOnceAndLeavesNothing`.

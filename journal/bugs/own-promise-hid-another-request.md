@@ -6,7 +6,7 @@
 
 **Cause.** Across processes, the kernel took all of a client's own promises and objects for equal.
 
-**Fix.** A promise that the program has decided counts as its outcome. Any other promise, resolver or unpublished object counts as a number that only its process has, and the kernel answers a difference with `KeyReused`, as `UNKNOWN`. See [the design](../comparing-requests.md).
+**Fix.** A promise that the program has decided counts as its outcome. Any other promise, resolver or unpublished object counts as a number that only its process has, and the kernel answers a difference with `KeyReused`, as `UNKNOWN`. See [the design](../design/comparing-requests.md).
 
 **Cost.** Another process's true retry gets `UNKNOWN` if it passes one of those.
 

@@ -10,4 +10,4 @@ Found by: an independent test of an earlier fix.
 
 **Cost.** Those retries get `UNKNOWN`.
 
-**Test.** `DecidedPromisesTest.norIsOneWhose*`, `theOrderOfAForwardedMap*`.
+**Test.** `DecidedPromisesTest.aRetryWhoseBlockMakesAndDecidesThePromiseIsNotCalledAnother`, `aRetryWhosePromiseFailedWithAnotherMessageIsNotCalledAnother`, `theOrderOfAForwardedMap*`.

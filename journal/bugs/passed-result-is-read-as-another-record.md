@@ -1,6 +1,6 @@
 # A result that JavaScript passed on was migrated as another record
 
-Found by: an independent test of the fixes for [records without their types](../untyped-records.md).
+Found by: an independent test of the fixes for [records without their types](../design/untyped-records.md).
 
 **How it showed.** `bank.pay(bank.quote())` paid 50,000 cents for a `Quote` of 500, where `pay` takes a `Money` that has a migration. A missing component became zero, and a `Money` was refused as a `Quote`.
 

@@ -14,7 +14,7 @@ Having forgotten nothing is not itself a reason to give a replica its vote back.
 **Cost.** A node that restarts in the first 15 s of another's pause waits until the paused one wakes or is restarted. That was 3 s. A cut that leaves TCP answering, as a proxy can, looks like a pause. Only Linux shows what TCP has
 heard, so elsewhere nothing changes. Nor does it for a suspended machine.
 
-**Why that cost is kept.** No rule removes it: a restart beside a silent voter is [the case of the first seconds](../rejoin-gate.md#why-the-first-seconds-still-need-an-operator), whatever the reason for the silence.
+**Why that cost is kept.** No rule removes it: a restart beside a silent voter is [the case of the first seconds](../design/rejoin-gate.md#why-the-first-seconds-still-need-an-operator), whatever the reason for the silence.
 So only the length of the window can be chosen, and undoing the fix would bring back the worse wait:
 
 | A paused voter keeps its vote for | In seconds 3 to 15 of a pause, this stops a kernel | It ends |

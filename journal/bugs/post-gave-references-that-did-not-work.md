@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** A result whose references cannot be kept is no longer shown.
 
-**Test.** `ManyShownReferencesTest`, and `PlainCallTest.aCallWhoseReferencesCouldNotBeKeptIsNotSaidNotToHaveRun`.
+**Test.** `ManyShownReferencesTest`, and `CallAnswerTest.aCallWhoseReferencesCouldNotBeKeptIsNotSaidNotToHaveRun`.

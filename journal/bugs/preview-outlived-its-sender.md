@@ -1,6 +1,6 @@
 # A result that a client was shown early could settle a second way
 
-**How it showed.** Under `spread`, a client got a result as a [preview](../regions.md#the-preview), before its own kernel had saved it. That kernel lost the batch, and the sender was abandoned
+**How it showed.** Under `spread`, a client got a result as a [preview](../design/regions.md#the-preview), before its own kernel had saved it. That kernel lost the batch, and the sender was abandoned
 before it could send the result again. The repair then broke the promise.
 
 | The result | What followed |
@@ -15,7 +15,7 @@ The last two were found by reading. The random runs cannot notice them, since af
 
 **Fix.** A preview now settles only a result whose loss nobody could notice: a plain value, of a call that has no key, whose promise the client has not passed on. Such a result leaves the kernel as it settles.
 If the program passes it on later, the client makes a new promise from its own copy. Every other outcome waits for the commit.
-The client no longer counts previewed references, and no longer holds its requests after a new connection. References were later [previewed again](../previewing-references.md), and that [was undone](a-previewed-reference-broke.md).
+The client no longer counts previewed references, and no longer holds its requests after a new connection. References were later [previewed again](../design/previewing-references.md), and that [was undone](a-previewed-reference-broke.md).
 
 | Other option | Why not |
 |---|---|

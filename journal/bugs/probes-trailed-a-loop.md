@@ -4,7 +4,7 @@ Found by: an independent tester (a model), on real nodes.
 
 **How it showed.** A request went round 12 kernels, and each round forwarded its resolver to a new promise. 2,000 rounds took over a minute. On bare kernels, once the caller's watch had been held up for 300 ms, 1,000 rounds sent 171 MB, and 0.5 MB otherwise.
 
-**Cause.** A promise that is resolved to another while nobody watches it sends a [probe for cycles](../cycles.md). A probe is lazy, so it never caught up with the loop, and each round's went along all later rounds.
+**Cause.** A promise that is resolved to another while nobody watches it sends a [probe for cycles](../design/cycles.md). A probe is lazy, so it never caught up with the loop, and each round's went along all later rounds.
 
 **Fix.** A turn that resolves an older promise to one that it has just made says so, and that place sends no probe. No cycle can consist of such steps alone, so another step of it starts the search.
 That search can come to a promise whose resolution is still on its way. The place notes it, and then does probe.

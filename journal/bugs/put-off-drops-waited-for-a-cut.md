@@ -12,4 +12,4 @@ Found by: an independent tester (a model), on real nodes. The [fix for dropping 
 
 **Left.** By reading, lots that move with their vat wait until the move has settled, which a cut can delay.
 
-**Test.** `ManyReferencesTest.itDoesNotWaitBehindAnEntryWhoseCallIsStuck`.
+**Test.** `ManyReferencesTest.whatWasPutOffDoesNotWaitBehindAnEntryWhoseCallIsStuck`.

@@ -12,4 +12,4 @@ Found by: an independent test of programs (by a model), on real nodes. The last 
 
 **Tests.** `SameAgainTest`, `RandomValuesTest`.
 
-Release 0.6.0 [keeps what a row shares, and refuses ranges](../copies-of-a-row.md#sharing-and-views).
+Release 0.6.0 [keeps what a row shares, and refuses ranges](../design/copies-of-a-row.md#sharing-and-views).

@@ -6,6 +6,6 @@ Found by: an independent test of the clients and the web port.
 
 **Cause.** It was read as a map and written as one, and every map was taken for the present form.
 
-**Fix.** The map remembers its form. A copy that does not is refused if it may be an earlier one. [The design](../untyped-records.md) has the rest.
+**Fix.** The map remembers its form. A copy that does not is refused if it may be an earlier one. [The design](../design/untyped-records.md) has the rest.
 
 **Tests.** `UntypedRecordsTest.plainDataKeeps*` and `aMapThatMayBe*`.

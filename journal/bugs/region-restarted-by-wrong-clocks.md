@@ -4,7 +4,7 @@
 
 Found by: a review of the project's known faults.
 
-**Cause.** A whole region is [enough to start by](../clocks-of-many-sleepers.md), so that one which is cut off can. It did not first try the others.
+**Cause.** A whole region is [enough to start by](../design/clocks-of-many-sleepers.md), so that one which is cut off can. It did not first try the others.
 
 **Fix.** A node that has run before also asks two jurors elsewhere. If either disagrees, most of the cluster decides. If they are silent, the region decides when the round ends.
 

@@ -8,4 +8,4 @@ Found by: an independent test of upgrades, on real nodes.
 
 **Fix.** Its scan leaves them out. That also ends the special rule for a row that another record takes.
 
-**Test.** `RemovedComponentsTest.itsRecordCanBeDiscarded`.
+**Test.** `RemovedComponentsTest.aRemovedComponentsRecordCanBeDiscarded`.

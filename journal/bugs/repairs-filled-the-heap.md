@@ -8,4 +8,4 @@ Found by: a reading of the code.
 
 **Fix.** Both are in pages that overflow to a file. The findings' pages last until their repairs are made.
 
-**Test.** `LimitsOfAbandoningTest.itsRepairsNeedNoMemory*`.
+**Test.** `LimitsOfAbandoningTest.aSurveysRepairsNeedNoMemoryForEachBrokenPromise`.

@@ -10,4 +10,4 @@ Found by: an independent test of [the fix for interrupted drains](interrupted-dr
 
 **Still open.** The charter lists 32 changes. A drain that is interrupted between its two steps, and repeated only after that many, needs `vatline retire`.
 
-**Tests.** `DrainsAfterALossTest.oneThatHadFinished*` and `anInterruptedOne*`. `anInterruptedDrainRetiresItsShareAfterManyOtherChanges` is expected to fail.
+**Tests.** `DrainsAfterALossTest.aDrainThatHadFinishedRetiresNoneThatALaterDrainKept` and `anInterruptedOne*`. `anInterruptedDrainRetiresItsShareAfterManyOtherChanges` is expected to fail.

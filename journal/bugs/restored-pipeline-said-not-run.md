@@ -12,4 +12,4 @@ An error that the client or the service itself throws stays `THREW`, but is mark
 
 **Cost.** One small row in each restored kernel. Calls behind these failures never have `NOT_RUN` there, even if they are new.
 
-**Test.** `RestoredClientsTest.norIsOne*`.
+**Test.** `RestoredClientsTest.aCallOnARestoredClientsAnswerIsNotSaidNotToHaveRun`, `aCallOnOneThatIsRefusedTheSecondTimeIsNotSaidNotToHaveRun`, `aCallOnTheResultOfOneWhoseObjectIsGoneIsNotSaidNotToHaveRun`.

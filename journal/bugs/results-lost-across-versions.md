@@ -18,4 +18,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** Four bytes for each step of a deployed program. A caller's wrong value parks a step that has waited through an upgrade.
 
-**Replaced** by [parking the step alone](../unreadable-results.md).
+**Replaced** by [parking the step alone](../design/unreadable-results.md).

@@ -1,6 +1,6 @@
 # Some results of another version were still misjudged
 
-Steps are now [parked alone](../unreadable-results.md), with no judging.
+Steps are now [parked alone](../design/unreadable-results.md), with no judging.
 
 Found by: independent testers (models), on real nodes, and by reading the code.
 

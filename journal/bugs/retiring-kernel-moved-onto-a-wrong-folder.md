@@ -11,4 +11,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** None. The merge would have waited for that node's kernels anyway.
 
-**Test.** `ForgottenPastTest.norDoesOneThatIsBeingRetired`.
+**Test.** `ForgottenPastTest.norDoesOneThatIsBeingRetired` (since renamed or removed).

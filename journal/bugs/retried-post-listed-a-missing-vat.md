@@ -8,6 +8,6 @@ Found by: an independent tester (a model), on real nodes.
 
 **Fix.** The shard waits for it in a step that does nothing.
 
-**Cost.** That step, for each retry. A request that was refused with `KeyReused` or `KeyLost` could still list its missing vat, until [only a new key's vat was looked up](../cheaper-posts.md).
+**Cost.** That step, for each retry. A request that was refused with `KeyReused` or `KeyLost` could still list its missing vat, until [only a new key's vat was looked up](../design/cheaper-posts.md).
 
 **Test.** `KeyLifetimeTest.theRetryOfAPostToAMissingVat*` and `aPostToAMissingVat*`.

@@ -4,7 +4,7 @@
 
 **Cause.** A lane is a new object each time, and other objects were taken to mean another request. A login has the same effect.
 
-**Fix.** From version 5, a fingerprint also has [a sum in which all objects are alike](../comparing-requests.md). If only objects differ, and both requests use one that they did not look up, the refusal is `UNKNOWN`. Another amount or method is still `NOT_RUN`.
+**Fix.** From version 5, a fingerprint also has [a sum in which all objects are alike](../design/comparing-requests.md). If only objects differ, and both requests use one that they did not look up, the refusal is `UNKNOWN`. Another amount or method is still `NOT_RUN`.
 
 **Cost.** A key that is reused for the same amount to another account, which a vat gave, is now `UNKNOWN` too. Nothing shows whether two objects stand for one thing.
 

@@ -9,6 +9,6 @@ Found by: an independent tester (a model), as a lead. The simulator confirms it.
 **Not fixed.** The kernel cannot tell such a promise from a slow one. To let an unsettled promise match any other would give a different request the first one's answer, in place of `KeyReused`.
 The wait ends when the promise settles or an operator breaks it. A program avoids it by getting the promise inside the block.
 
-**Later.** [Keyed requests now wait in the client](../keyed-requests.md), which ended this.
+**Later.** [Keyed requests now wait in the client](../design/keyed-requests.md), which ended this.
 
 **Tests.** `OnceTest.aRetryIsAnsweredThoughTheDead*`.

@@ -6,6 +6,6 @@ Found by: an independent test of the operator's tools.
 
 **Cause.** A denial counts only while its sender is listed, and nodes propose theirs every ten seconds.
 
-**Fix.** The node that passes on an administrator's revocation first asks every node for its denials. The keepers carry those out in the same commit, each with its audit entry. That takes two seconds longer if a node is silent. A node of 0.4.0 takes no part, and [nor can one that is away](../revocation.md#what-no-node-can-know).
+**Fix.** The node that passes on an administrator's revocation first asks every node for its denials. The keepers carry those out in the same commit, each with its audit entry. That takes two seconds longer if a node is silent. A node of 0.4.0 takes no part, and [nor can one that is away](../design/revocation.md#what-no-node-can-know).
 
 **Test.** `RevocationTest.aDenialThatTheMapHasYetToHear*`.

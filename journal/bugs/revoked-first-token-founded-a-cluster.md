@@ -11,8 +11,8 @@ Unlike the [spares](empty-folders-founded-a-new-cluster.md), nothing else reads 
 
 A secret for `init` alone could not be revoked either. A date in the configuration would leave the hole open until then.
 
-**Cost.** The systemd unit has a second state folder. Starting over after the revocation needs a new first token. Machines without the note [cannot tell](../losses-with-no-fix.md#founding-on-nodes-that-have-lost-everything).
+**Cost.** The systemd unit has a second state folder. Starting over after the revocation needs a new first token. Machines without the note [cannot tell](../design/losses-with-no-fix.md#founding-on-nodes-that-have-lost-everything).
 
 **Tests.** `OneNodeIT.aRevokedFirstToken*`. `RevokedFirstTokenTest` loses whole machines.
 
-**Since 0.6.0** there is no note. [A node's key and the cluster's id](../founding.md#the-first-token-and-the-clusters-id) replace it.
+**Since 0.6.0** there is no note. [A node's key and the cluster's id](../design/founding.md#the-first-token-and-the-clusters-id) replace it.

@@ -10,4 +10,4 @@ Found by: a reading of the fix for removed components.
 
 A component that was removed and then added again stays in doubt. A row with it may be from before the removal or from after the addition, with the same bytes, so a rollback to the version in between keeps it, and parks.
 
-**Test.** `RemovedComponentsTest.aVersionFromBefore*` and `rollbacksTell*`, and `RegistryTest.aRollbackOrders*`.
+**Test.** `RemovedComponentsTest.aVersionFromBefore*` and `rollbacksTell*`, and `RegistryTest.aRollbackOrders*` (since renamed or removed).

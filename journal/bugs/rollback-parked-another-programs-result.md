@@ -7,6 +7,6 @@ Found by: an independent test of upgrades, on real nodes.
 **Cause.** A component that a result's reader lacks may be from the reader's newer version. Every name in any version was taken for such a one.
 
 **Fix.** A name counts only if some version has it in a place where the running one reads that class of record. Otherwise the newer version would skip it too, so there is nothing to wait for.
-If one has, the step still waits: [results do not say which program wrote them](../values-with-no-fix.md#another-programs-result-after-a-rollback).
+If one has, the step still waits: [results do not say which program wrote them](../design/values-with-no-fix.md#another-programs-result-after-a-rollback).
 
 **Test.** `RemovedComponentsTest.aWiderResultIsParked*`, `norIsItIf*`, `norIfItIs*`, `itIsIfTheNewer*`.

@@ -8,4 +8,4 @@ Found by: an independent test of the kernel, on real nodes.
 
 **Fix.** A vat gives room to one promise, runs its step, and looks again. That goes through its notices, which take turns with its mail. Through the inbox, a busy vat would have served one producer for each pass over its whole backlog. The first version remembered its offers in memory, and `RandomRunsTest` showed that a kernel then depended on its cache. Now the notice is all the state.
 
-**Test.** `RoomTest.manyProducers*`, `thoseWhoWait*`.
+**Test.** `RoomTest.manyProducers*`, `producersThatWaitAreGivenRoomAfterAPowerCutAndAMove`.

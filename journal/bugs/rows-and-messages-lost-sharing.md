@@ -16,4 +16,4 @@ For rows it is a known issue. Keeping their sharing is safe only for jars that a
 
 **Tests.** `SentCopiesTest`, `SameAgainTest`, `RandomValuesTest`.
 
-Release 0.6.0 [keeps what a row shares, and refuses ranges](../copies-of-a-row.md#sharing-and-views).
+Release 0.6.0 [keeps what a row shares, and refuses ranges](../design/copies-of-a-row.md#sharing-and-views).

@@ -13,6 +13,6 @@ Found by: an independent tester (a model), on real nodes.
 **Still open.** If the requests differ only in what an unresolved promise will turn out to be, `saved()` completes, and only the result fails. Until then nobody can tell it from a true repeat.
 `saved()` could wait for the comparison, but a program may decide that promise only after `saved()`, and would then wait for ever.
 
-**Later.** [Keyed requests now wait in the client](../keyed-requests.md), which ended this.
+**Later.** [Keyed requests now wait in the client](../design/keyed-requests.md), which ended this.
 
 **Tests.** `OnceTest.savedFailsFor*`.

@@ -10,4 +10,4 @@ Found by: a reading of the journal.
 
 **Cost.** On three real nodes with heaps of 1 GiB, on a busy machine, one search among three million waiting steps took 91 s and a file of 3.4 GiB, and ended the one deadlock.
 
-**Test.** `DeadlockSearchTest.itEndsADeadlockAmongVeryManyWaits`, `CycleCollectionTest.aSearchGivesWay*`.
+**Test.** `DeadlockSearchTest.aSearchEndsADeadlockAmongVeryManyWaits`, `CycleCollectionTest.aSearchGivesWay*`.

@@ -13,7 +13,7 @@ A's disk, B's disk and B's memory are the same in both, and C says nothing. Goin
 The keepers could be a witness, but in a cluster of three nodes they are these same machines, in the same state.
 
 So the argument holds only where the keepers fail with the kernel's nodes. Elsewhere a rule does exist: A goes on with C only once the keepers have committed that, and a replica that restarts without C asks them.
-That rule is the [permit](../second-failures.md). It was built and taken out, since a frozen process could use it beside its successor.
+That rule is the [permit](../design/second-failures.md). It was built and taken out, since a frozen process could use it beside its successor.
 
 | Other evidence | Why it does not help |
 |---|---|
@@ -28,7 +28,7 @@ That rule is the [permit](../second-failures.md). It was built and taken out, si
 | A silent voter keeps its vote | A node restarts while another is dead | The hours until the dead one is replaced |
 | **It loses its vote** | A node is lost for good while another is away | The seconds or minutes that the other is away |
 
-The second is rarer by the ratio of those times. The same argument covers a restart [in the first seconds](../rejoin-gate.md#why-the-first-seconds-still-need-an-operator) after a loss, and a lone replica that restarts
+The second is rarer by the ratio of those times. The same argument covers a restart [in the first seconds](../design/rejoin-gate.md#why-the-first-seconds-still-need-an-operator) after a loss, and a lone replica that restarts
 while its destination is gone: its disk may predate the end of that move. Two lost disks among the map's three keepers are two lost disks of one group, which no rule survives.
 
 What did change is that [an override now resumes](override-did-not-resume.md) all of these.

@@ -6,7 +6,7 @@ Found by: a review of what the journal admitted.
 
 **Cause.** The check compared sets of names.
 
-**Fix.** It [counts the ways](../what-migrations-must-prove.md) to each step and call, with the loops and conditions around them. It also follows libraries that were written for vats.
+**Fix.** It [counts the ways](../design/what-migrations-must-prove.md) to each step and call, with the loops and conditions around them. It also follows libraries that were written for vats.
 
 **Cost.** A change to a loop or a condition around such work needs `--vouch constructor:CLASS`.
 

@@ -10,6 +10,6 @@ Found by: an independent tester (a model), as a lead. The simulator confirms it.
 
 **Cost.** One more row for each holder in a shard. A holder can add 100,000 small rows a week to each.
 
-**Later.** The name itself is now [freed](../session-names.md).
+**Later.** The name itself is now [freed](../design/session-names.md).
 
 **Tests.** `InheritedSessionsTest.aHoldersNamesCount*` and `OnceTest.anExpiredSessionsNameIsFree`.

@@ -12,4 +12,4 @@ A full fix would save the collection's class beside its places. That was not bui
 
 **Cost.** The changelog has the upgrade step for those programs.
 
-**Test.** `SharedAsWiderTypeTest`, whose second case pins the refusal, which is a [stated limit](../../docs/limits.md).
+**Test.** `SharedAsWiderTypeTest`, whose second case pins the refusal, which is a [stated limit](../../docs/reference/limits.md).

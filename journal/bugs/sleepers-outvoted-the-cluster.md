@@ -6,7 +6,7 @@ Found by: an independent check of the promises.
 
 **Cause.** A node went by most of the few clocks that it asked. Two sleepers confirmed each other, and even moved the third node's time back. Doubt also followed a call for only one hop, so a third sleeper on its path never asked.
 
-**Fix and cost.** [A whole region confirms the time, or else most of the cluster](../clocks-of-many-sleepers.md), and only most of the cluster can make it step.
+**Fix and cost.** [A whole region confirms the time, or else most of the cluster](../design/clocks-of-many-sleepers.md), and only most of the cluster can make it step.
 
 **Still open.** A whole region that sleeps cannot tell that from a cut.
 

@@ -11,6 +11,6 @@ Found by: an independent test of [the check of items](items-show-which-copy-was-
 If what is put equals the unchanged copy, an older rule still fails the turn. On `[9, 8, 7]`, one turn adds 1 to a copy and puts its first three. Another adds 1 to a copy, and puts a `List.copyOf` of the other, which loses the 1.
 The runtime sees the same objects in both, and a needless refusal is the lesser harm.
 
-**Tests.** `UnsavedChangesTest.aPartOfAChangedCopy*` and `theSameObjectsFail*`. `evenIfItsNumbersAreSmall` and `evenIfThatPartHas*` are expected to fail.
+**Tests.** `UnsavedChangesTest.aPartOfAChangedCopy*` (since renamed or removed) and `theSameObjectsFail*`. `evenIfItsNumbersAreSmall` and `evenIfThatPartHas*` are expected to fail.
 
-Release 0.6.0 replaced this fix with [a rule that compares no items](../copies-of-a-row.md).
+Release 0.6.0 replaced this fix with [a rule that compares no items](../design/copies-of-a-row.md).

@@ -1,6 +1,6 @@
 # Under `spread`, losing the largest region stopped every vat that used time
 
-Found by: an independent test of the [new rules on time](../clocks-of-many-sleepers.md), on real nodes. No release had it.
+Found by: an independent test of the [new rules on time](../design/clocks-of-many-sleepers.md), on real nodes. No release had it.
 
 **How it showed.** With regions of two, one and one node, the first was lost. All kernels had leaders, and `now()` never answered.
 

@@ -11,4 +11,4 @@ The alarm then rang for a session that was gone, and the kernel threw. The alarm
 
 **Cost.** None.
 
-**Test.** `LongStepsTest.aSessionThatIsUsedBefore*`.
+**Test.** `LongStepsTest.aSessionThatIsUsedBefore*` (since renamed or removed).

@@ -15,7 +15,7 @@ If no majority is found, and [no peer bears out its own time](one-regions-clocks
 **Cost.** A new leader's first turn waits for a round trip to its nearest peer, or for up to four seconds if none answers. A lone node takes no turn for up to 30 s after a sleep.
 In one run of the audit's `faults`, with three nodes and their callers on four busy cores, 84 such waits had a median of 31 ms, and the longest took 343 ms.
 
-**Since then.** That left a stale time to a machine that nobody replaces as leader. Now [only turns that use time wait](../clocks.md#only-turns-that-use-time-ask), and they do so there too.
+**Since then.** That left a stale time to a machine that nobody replaces as leader. Now [only turns that use time wait](../design/clocks.md#only-turns-that-use-time-ask), and they do so there too.
 
 **Test.** `ClocksTest`. The script that first showed it now waits 45 s for an answer, not 20.
 

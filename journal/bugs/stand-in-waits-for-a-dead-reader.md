@@ -15,4 +15,4 @@ Reading only the awaited answers, out of order, was not chosen: the client could
 
 **What stays.** The session stops reading once it holds half of the references at which a client is cut, 500,000 by default, so that one which comes back is not. Its calls then wait for a process, as before.
 
-**Later.** [Keyed requests now wait in the client](../keyed-requests.md), which ended this.
+**Later.** [Keyed requests now wait in the client](../design/keyed-requests.md), which ended this.

@@ -10,4 +10,4 @@ Found by: an independent tester (a model), on real nodes.
 
 **Cost.** A caller's wrong value also parks those steps. Steps with new promises are not affected.
 
-**Replaced** by [parking the step alone](../unreadable-results.md).
+**Replaced** by [parking the step alone](../design/unreadable-results.md).

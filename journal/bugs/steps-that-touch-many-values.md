@@ -3,7 +3,7 @@
 **How it showed.** A step waited for 40,000 results of 16 KiB and read none, or a turn cancelled 600 timers, or a client with many keyed results closed. The step never committed, so every
 new leader ran it again and ended too.
 
-**Cause.** Changing a count in a row loaded the row's values, and nothing leaves the cache before the batch ends. Values of over 128 KiB had come to be [stored in parts](../large-values.md) and
+**Cause.** Changing a count in a row loaded the row's values, and nothing leaves the cache before the batch ends. Values of over 128 KiB had come to be [stored in parts](../design/large-values.md) and
 stayed on disk. Smaller ones did not, nor did those that a release had saved or a move had copied. Below 16 KiB a value was inside its row, so it was also written again.
 
 **Fix.** Loading a row never reads a value's blob. The value holds the blob's number and size, and a turn, a frame or an event reads it. In the four tables that one step can touch in bulk (c-list

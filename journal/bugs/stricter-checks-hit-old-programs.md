@@ -16,4 +16,4 @@ Found by: an independent tester (a model), on real nodes that held the releases'
 **What is left.** [Some constructors' first statements](constructor-with-no-parameters.md) cannot be told from initializers, and are refused. A sorted collection of the first release whose order has changed
 is [judged by its program's history](move-parks-a-first-release-set.md) after a rollback or removal. An enum's ordinal still counts in an initializer that does more than wrap constants, and `--allow-removals` then passes it.
 
-**Tests.** `FirstValuesTest`, `RollbacksTest.withNoRollback*`, `VersionsTest.aTableMayHaveTaken*` and `SleepingObjectsTest.whatCameWithItsParent*`.
+**Tests.** `FirstValuesTest`, `RollbacksTest.withNoRollback*`, `VersionsTest.aTableMayHaveTaken*` (since renamed or removed) and `SleepingObjectsTest.whatCameWithItsParent*`.

@@ -20,6 +20,6 @@ A kernel that needs an abandoned one's batch asks the map for the testament befo
 
 **Cost.** Four small messages and a commit of the map for each change of a spread kernel's leader, and none on its path. A row among the keepers' for each such kernel. A kernel that has run on an abandoned one's last batches opens only once the map has answered.
 
-**It was not enough.** It still happened if the new leader reached neither the neighbour nor a keeper. The leader now [waits for the map](../running-ahead-and-the-map.md).
+**It was not enough.** It still happened if the new leader reached neither the neighbour nor a keeper. The leader now [waits for the map](../design/running-ahead-and-the-map.md).
 
-**Tests.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` and `whatItHadKeptIsKeptThere`.
+**Tests.** `RunAheadTest.whatAnAbandonedKernelHadTakenBackIsUndoneAtItsNeighbour` and `aFinalBatchIsKeptByANeighbourThatNeverHeardOfItsFinality`.

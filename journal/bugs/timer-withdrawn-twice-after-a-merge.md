@@ -10,4 +10,4 @@ Found by: a model that read the code.
 
 **Cost.** One read for each timer that such a vat cancels, if that is not among the next few hundred.
 
-**Test.** `TimersDuringMergeTest`.
+**Test.** `TimersDuringMergeTest` (since renamed or removed).

@@ -6,6 +6,6 @@ Found by: an independent test of [that reserve](a-failed-call-stopped-a-full-vat
 
 **Cause.** All that a vat had outside its tables was taken for kept calls. No stored counter tells those from timers.
 
-**Fix.** Once that bound passes the reserve, the kernel weighs the kept calls themselves. [Quotas](../quotas.md#what-a-full-vat-does) has the method.
+**Fix.** Once that bound passes the reserve, the kernel weighs the kept calls themselves. [Quotas](../design/quotas.md#what-a-full-vat-does) has the method.
 
 **Tests.** `FullVatTest.timersDoNotUseUp*`, `besideTimers*` and `aRestartGivesNoNewReserve`. `aRestartBesideManyTimersGivesNoNewReserve` is expected to fail. So are `*StopAtTheQuota` for failed calls, since the reserve is larger than a small quota.

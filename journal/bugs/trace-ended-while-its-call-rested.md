@@ -6,6 +6,6 @@ Found by: a model that read the code.
 
 **Cause.** It looked only at the promises and steps that spans name, and a one-way call has none.
 
-**Fix.** A resting call's fact has its trace, and a trace that seems finished is searched for in all queues. Nodes of 0.4.0 report no trace. The list of traces [reads only the start of the queues](../tools-that-tell-the-truth.md#knowing-that-a-trace-waits), and calls no trace finished if there are more.
+**Fix.** A resting call's fact has its trace, and a trace that seems finished is searched for in all queues. Nodes of 0.4.0 report no trace. The list of traces [reads only the start of the queues](../design/tools-that-tell-the-truth.md#knowing-that-a-trace-waits), and calls no trace finished if there are more.
 
 **Tests.** `MisleadingReportsTest.aTraceIsUnfinished*`, `theListShowsATraceAsUnfinishedWhileItsOneWayCallRests` and `theListCalls*`.

@@ -17,4 +17,4 @@ Found by: a model that read the code.
 ## RocksDB's memory
 
 It levels off. With rows of 16 MiB, the largest, a process that only wrote checkpoints grew by at most 610 MB with three replicas, 680 MB with nine, and 710 MB with three that each held over a gigabyte. Those are single runs, by the peak of its resident memory.
-All replicas share a few compaction threads, each of which holds a row or two of every run that it merges. Large rows were later [stored in pieces](../rocksdb-memory.md).
+All replicas share a few compaction threads, each of which holds a row or two of every run that it merges. Large rows were later [stored in pieces](../design/rocksdb-memory.md).

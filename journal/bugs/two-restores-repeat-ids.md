@@ -1,6 +1,6 @@
 # Two restores of one backup can give out the same ids
 
-**How it shows.** A restore [skips ids by the backup's age](../edges.md#two-restores). An earlier restore that used them faster than that skip grows has already given out some of the later one's.
+**How it shows.** A restore [skips ids by the backup's age](../design/edges.md#two-restores). An earlier restore that used them faster than that skip grows has already given out some of the later one's.
 
 Found by: a model that read the code.
 
@@ -14,4 +14,4 @@ the backup may be a read-only copy. So its first serial is a function of the tim
 | Counting restores in the backup's folder | Each machine has its own copy, and the count is missing from any copy that was made before. |
 | Wider ids | Programs and their databases hold them as `long`s. |
 
-**Fix.** [Ids that leave the cluster](../ids-across-restores.md) were widened after all, and `uniqueId()` stays inside it. Since 0.6.0 a restore also takes [a random start](../skipping-lost-numbers.md), since two restores that run side by side met for certain.
+**Fix.** [Ids that leave the cluster](../design/ids-across-restores.md) were widened after all, and `uniqueId()` stays inside it. Since 0.6.0 a restore also takes [a random start](../design/skipping-lost-numbers.md), since two restores that run side by side met for certain.

@@ -8,4 +8,4 @@ Found by: a model that read the journal.
 
 **Fix.** The secret stays, and the message says that the token may exist.
 
-**Test.** `TokenCommandTest.itIsKeptIfTheMapCannotSay*`.
+**Test.** `TokenCommandTest.theSecretIsKeptIfTheMapCannotSayWhetherTheTokenWasMade`.

@@ -7,7 +7,7 @@ The reverse was there too: after a migration from euros to cents, five cents got
 
 **Cause.** Two hashes were taken to be comparable, whichever types had written the values. A record's form was not hashed at all.
 
-**Fix.** A fingerprint also covers its values' shapes. If those differ between two processes, the answer is `UNKNOWN`. See [the design](../comparing-requests.md).
+**Fix.** A fingerprint also covers its values' shapes. If those differ between two processes, the answer is `UNKNOWN`. See [the design](../design/comparing-requests.md).
 
 **Elsewhere.** `failures` said `NOT_RUN` of the one-way calls in a repeat that could not be compared. That is now `UNKNOWN`.
 

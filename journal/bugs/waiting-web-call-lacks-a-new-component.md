@@ -6,6 +6,6 @@ Found by: an independent test of the clients and the web port.
 
 **Cause.** JSON had to have every component of the version that read it.
 
-**Fix.** It must have those of the version that ran when it came. [The design](../untyped-records.md) has the rest.
+**Fix.** It must have those of the version that ran when it came. [The design](../design/untyped-records.md) has the rest.
 
 **Tests.** `UntypedRecordsTest.jsonMayLack*`.

@@ -6,6 +6,6 @@ Found by: an independent test of the clients and the web port.
 
 **Cause.** JSON was taken for the present form, whenever it had been saved.
 
-**Fix.** JSON is dated, and read as what the program had then. [The design](../untyped-records.md) has the rest.
+**Fix.** JSON is dated, and read as what the program had then. [The design](../design/untyped-records.md) has the rest.
 
 **Tests.** `UntypedRecordsTest.jsonIsRead*` and `WebUpgradeIT`.

@@ -4,7 +4,7 @@ Found by: a model that operated real nodes.
 
 **How it showed.** A vat made workers faster than they could send. One unrelated call to it took 134 s.
 
-**Cause.** The [whole vat paused](../many-senders.md) after each sending turn, since nobody knows beforehand which turns will send.
+**Cause.** The [whole vat paused](../design/many-senders.md) after each sending turn, since nobody knows beforehand which turns will send.
 
 **Fix.** During such a pause, turns go on. One that would send on a connection near the cap is undone, and waits in its object's stall. `Rationing` then gives the stalls a turn each, in rounds, with the same pause after each send. Once no connection is near the cap, all go on. It needs cluster version 5.
 

@@ -16,4 +16,4 @@ Found by: a model that read the code.
 **Still open.** A library's collection with rules of its own, such as a bound or keys of any case, is read as a plain one. Refusing all of them would stop programs that hold an `ImmutableList` as a `List`, as the releases' manual advised.
 Refusing those that define `put` or `add` would too, since an immutable one defines them to throw. Only calling them tells the two apart, which changes the collection, and no finite trial finds every rule.
 
-**Tests.** `JdkViewsTest`. Libraries' collections were [refused later](../saved-collections.md).
+**Tests.** `JdkViewsTest`. Libraries' collections were [refused later](../design/saved-collections.md).

@@ -13,6 +13,6 @@ Failing the step would lose the rest of work that has taken effect, and parking 
 
 **Cost.** Some results of another version [fail their step](results-that-stay-misjudged.md), where they waited for an upgrade.
 
-**Replaced** by [parking the step alone](../unreadable-results.md).
+**Replaced** by [parking the step alone](../design/unreadable-results.md).
 
 Found by: an independent review of cedfcb98, by models.

@@ -29,7 +29,7 @@
   <profiles>
     <!-- Mutation testing of the Raft core: mvn -Dquick -Pmutation -pl server/log -am test-compile. -->
     <!-- It shows what the tests would miss: they caught 466 of 492 mutants, in a minute. Off, since its report needs
-         a reader. Turn it on after changing Raft. See journal/mutation-testing.md. -->
+         a reader. Turn it on after changing Raft. See journal/measurements/mutation-testing.md. -->
     <profile>
       <id>mutation</id>
       <build>

@@ -29,7 +29,7 @@
   <profiles>
     <!-- For the script "fuzz". The normal build runs the same targets without the fuzzer. -->
     <!-- Jazzer tries millions of inputs: 5.7 million from a client in 1,054 s. Off, since that is slow and differs
-         from run to run. Turn it on after changing a decoder. See journal/simulated-world.md. -->
+         from run to run. Turn it on after changing a decoder. See journal/design/simulated-world.md. -->
     <profile>
       <id>fuzz</id>
       <dependencies>
@@ -43,9 +43,9 @@
     </profile>
     <!-- "./vatline test" with its quick option runs only these of the whole-cluster tests. -->
     <profile>
-      <id>few-clusters</id>
+      <id>quick-tests</id>
       <properties>
-        <surefire.includes>FormatsTest,FaultTest,WorldTest,TestKitTest,OrderTest,OverloadTest,CrashTest,FailoverTest</surefire.includes>
+        <surefire.includes>FormatsTest,FaultTest,WorldTest,TestKitTest,OrderTest,OverloadTest,CrashTest</surefire.includes>
       </properties>
     </profile>
   </profiles>

@@ -1,4 +1,4 @@
-# Prometheus rules for a cluster that is scraped as the job "vatline". See docs/monitoring.md.
+# Prometheus rules for a cluster that is scraped as the job "vatline". See docs/operate/monitoring.md.
 groups:
   - name: vatline
     rules:

@@ -4,7 +4,9 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { webs } from "./cluster.js";
 
-const page = readFileSync(new URL("../../../../../docs/javascript.md", import.meta.url), "utf8");
+const page = ["javascript.md", "http.md"]
+  .map((name) => readFileSync(new URL(`../../../../../docs/develop/${name}`, import.meta.url), "utf8"))
+  .join("");
 const samples = [...page.matchAll(/```\w+\n(.*?)```/gs)].map((match) => match[1]);
 
 /**

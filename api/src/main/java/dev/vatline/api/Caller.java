@@ -4,7 +4,7 @@ import java.util.Optional;
 
 /**
  * The request from outside the cluster that a turn stems from. A node takes it from the request's token, so neither a client nor a
- * program can choose it. See docs/events.md.
+ * program can choose it. See docs/develop/events.md.
  *
  * @param holder the token's holder
  * @param key the request's idempotency key, which its sender chose

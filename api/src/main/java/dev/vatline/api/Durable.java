@@ -82,7 +82,7 @@ public abstract class Durable<S> {
     /**
      * A promise that resolves when little is under way on a reference's connection. A producer that waits for it between
      * batches, each under half of the soft limit, is never slowed or cut for what it has under way. It still goes no faster
-     * than its receiver, and shares the cap between two kernels. See docs/overload.md.
+     * than its receiver, and shares the cap between two kernels. See docs/concepts/overload.md.
      */
     protected static Promise<Void> room(Remote reference) {
         return CurrentTurn.get().room(reference);
@@ -112,7 +112,7 @@ public abstract class Durable<S> {
     /**
      * A positive number that this cluster has never given out before. It is not secret. Another cluster may give the same, even
      * one restored from the same backup, so use {@link #globalId} for an id that leaves the cluster. See
-     * docs/known-issues.md for a kernel whose folders are all put back to earlier copies.
+     * docs/concepts/failure-model.md for a kernel whose folders are all put back to earlier copies.
      */
     protected static long uniqueId() {
         return CurrentTurn.get().uniqueId();
@@ -139,7 +139,7 @@ public abstract class Durable<S> {
 
     /**
      * Appends an item to a topic. It is saved with this turn, and every subscriber gets it as an {@link Event}, after this vat's earlier
-     * ones. It must be a value with no references, of up to 256 KiB. See docs/events.md.
+     * ones. It must be a value with no references, of up to 256 KiB. See docs/develop/events.md.
      */
     protected static void emit(String topic, Object item) {
         CurrentTurn.get().emit(topic, item);

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * An entry of a topic, as a subscriber gets it. See docs/events.md.
+ * An entry of a topic, as a subscriber gets it. See docs/develop/events.md.
  *
  * @param id the same each time that this entry comes. No other entry has it, even in a restored cluster.
  * @param vat the name of the vat that emitted it

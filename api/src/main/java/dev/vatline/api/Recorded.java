@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 
 /**
  * Marks a method of a remote interface, or a step, as the start of a story that {@code vatline history KEY} can tell. Its turn leaves an
- * entry, and so does each turn that follows from it in any vat. See docs/events.md.
+ * entry, and so does each turn that follows from it in any vat. See docs/develop/events.md.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

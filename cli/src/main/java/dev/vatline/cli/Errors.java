@@ -40,7 +40,7 @@ final class Errors {
                 .println("vatline: "
                         + (failure instanceof UnansweredException ? failure.getMessage() : describe(failure)));
         // Adds the stack, which is off since it buries the one line that an operator needs. Turn it on to report a bug.
-        // Its gain was not measured. See journal/switches.md.
+        // Its gain was not measured. See journal/design/switches.md.
         if (System.getenv("VATLINE_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operations.md on real processes: founds a cluster by hand, and changes it while money is deposited. */
+/** Follows docs/operate/operations.md on real processes: founds a cluster by hand, and changes it while money is deposited. */
 class OperationsIT {
     private static final List<String> FOUNDERS = List.of("eu-1", "eu-2", "eu-3");
 

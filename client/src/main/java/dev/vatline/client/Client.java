@@ -294,7 +294,7 @@ public final class Client implements Directory, AutoCloseable {
 
     /**
      * Makes this process a reader for a service that subscribes to topics. The handler gets batches, several at once if they are from
-     * different kernels. Returning acknowledges a batch, and after any exception it comes again. See docs/events.md.
+     * different kernels. Returning acknowledges a batch, and after any exception it comes again. See docs/develop/events.md.
      */
     public <T> Worker subscribe(String service, Class<T> type, EventHandler<T> handler) {
         return serve(service, Subscriber.class, batch -> {

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
-/** The samples of the README and of docs/client.md, word for word. */
+/** The samples of the README and of docs/develop/client.md, word for word. */
 class ClientSamplesTest {
     private final World world = World.plan().start();
     private final SimulatedClient process = world.clientProcess("shop", "east", options -> options.named("shop"));

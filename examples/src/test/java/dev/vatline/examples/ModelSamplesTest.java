@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
-/** The samples of docs/programming-model.md, word for word. */
+/** The samples of docs/develop/programming-model.md, word for word. */
 class ModelSamplesTest {
     interface Approvals extends Remote {
         Promise<Boolean> approve();

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The samples of docs/upgrades.md, word for word. */
+/** The samples of docs/develop/upgrades.md, word for word. */
 class UpgradeSamplesTest {
     interface Account extends Remote {
         Promise<Balance> limitTo(Balance next);

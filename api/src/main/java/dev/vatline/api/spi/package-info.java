@@ -1,2 +1,6 @@
-/** What the API needs from the runtime. Programs do not use it. */
+/**
+ * What the API needs from the runtime. Programs do not use it.
+ *
+ * <p>Always true here: a thread has at most one current turn, and only the runtime sets it.
+ */
 package dev.vatline.api.spi;

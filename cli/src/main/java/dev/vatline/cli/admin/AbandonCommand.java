@@ -55,7 +55,7 @@ public final class AbandonCommand implements Callable<Integer> {
 
     // Frees programs that keep a stranded reference and never renew it. Off, since a call can then run in the place of
     // a lost one. Turn it on once the lost calls are accounted for. Its gain was not measured. See
-    // journal/abandoning.md.
+    // journal/design/abandoning.md.
     @Option(
             names = "--renew",
             description =
@@ -71,11 +71,11 @@ public final class AbandonCommand implements Callable<Integer> {
     private boolean forgetsKeys;
 
     // Opens the kernels that hang on a lost one's last batches when the map has lost its record of them. Off, since a
-    // turn can then count twice. Turn it on if that is better than a restore. See journal/doubted-lists.md.
+    // turn can then count twice. Turn it on if that is better than a restore. See journal/design/doubted-lists.md.
     @Option(
             names = "--keep-unsure-calls",
             description =
-                    "With run_ahead, after the map has lost commits: keep the last calls that abandoned kernels"
+                    "With run_ahead, if the map may have lost commits: keep the last calls that abandoned kernels"
                             + " sent, though they may have taken those back and run the same turns again. A turn can then count twice.")
     private boolean keepsUnsureCalls;
 

@@ -32,7 +32,7 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
     private int limit = 10;
 
     // Frees dead cycles before the next automatic search, which is an hour away by default. Off, so that asking changes
-    // nothing. Turn it on when the space is needed now. Its gain was not measured. See journal/diagnosis.md.
+    // nothing. Turn it on when the space is needed now. Its gain was not measured. See journal/design/diagnosis.md.
     @Option(names = "--collect", description = "Collect the objects now, and break one promise of each deadlock.")
     private boolean collects;
 

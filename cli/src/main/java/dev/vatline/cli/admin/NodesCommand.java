@@ -72,7 +72,7 @@ public final class NodesCommand {
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
             // Spares moving vats out of kernels that will be needed again. Off, since a cluster that shrinks would keep
             // all its kernels open. Turn it on if another node is about to come. Its gain was not measured. See
-            // journal/closing-kernels.md.
+            // journal/design/closing-kernels.md.
             @Option(
                             names = "--keep-kernels",
                             description = "Retire no kernel, as when another node is about to be added.")

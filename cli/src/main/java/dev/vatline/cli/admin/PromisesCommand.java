@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
         exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
 public final class PromisesCommand extends Diagnosis<Promises> {
     // Finds where most bytes are held. At 3,000,000 promises it took 16 s, against 41 s without. Off, since the oldest
-    // wait usually explains the rest. Turn it on when memory grows. See journal/diagnosis.md.
+    // wait usually explains the rest. Turn it on when memory grows. See journal/design/diagnosis.md.
     @Option(names = "--largest", description = "Put first those with the most bytes queued behind them.")
     private boolean largest;
 
@@ -23,7 +23,7 @@ public final class PromisesCommand extends Diagnosis<Promises> {
     private int limit = 20;
 
     // Compares every promise's age. Off, since that took over 75 s at 30,000,000. Turn it on if the list must be exact.
-    // See journal/diagnosis.md.
+    // See journal/design/diagnosis.md.
     @Option(names = "--exact", description = "Read every promise, however many there are.")
     private boolean exact;
 

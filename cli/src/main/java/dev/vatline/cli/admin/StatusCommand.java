@@ -239,7 +239,8 @@ public final class StatusCommand implements Callable<Integer> {
         if (slowed.isEmpty()) {
             return;
         }
-        BacklogSites sites = BacklogSites.skim(operator.probe());
+        // Skimming asks overloaded kernels many questions, which a script that waits has no time for.
+        BacklogSites sites = waitSeconds == 0 ? BacklogSites.skim(operator.probe()) : BacklogSites.NONE;
         Columns columns = new Columns("OVERLOADED SOURCE", "FIRST HOP", "CALLS SEEN IN", "UNDELIVERED", "STATE");
         for (Backlog backlog : slowed) {
             columns.add(

@@ -108,7 +108,7 @@ public final class TokenCommand {
                     @Nullable
                     String expires,
             // Gives the operator's rights. Off, since whoever has such a token can deploy code and end vats. Turn it on
-            // only for operators. It has no gain to measure. See journal/switches.md.
+            // only for operators. It has no gain to measure. See journal/design/switches.md.
             @Option(names = "--administer", description = "Let it do anything. The same as --role administer.")
                     boolean administer,
             @Option(

@@ -33,13 +33,13 @@ public class VatSizesCommand extends Diagnosis<VatSizes> {
     private int moves = 5;
 
     // Spares asking each kernel for its counters. Off, since the sizes are wanted and read no rows. Turn it on if only
-    // the names matter. Its gain was not measured. See journal/vat-counters.md.
+    // the names matter. Its gain was not measured. See journal/design/vat-counters.md.
     @Option(names = "--quick", description = "Leave out the sizes.")
     private boolean quick;
 
     // Replaces estimates, whose expected error is 12% at 1,000 rows and 0.4% at a million. Off, since it took 53 s at
     // 3,000,000 promises, and slowed calls from 2 to 4 ms to 10. Turn it on if an estimate will not do. See
-    // journal/vat-counters.md and journal/diagnosis.md.
+    // journal/design/vat-counters.md and journal/design/diagnosis.md.
     @Option(names = "--exact", description = "Count the sizes by reading all that is saved, which slows calls.")
     private boolean exact;
 

@@ -53,7 +53,7 @@ public final class WhyCommand extends Diagnosis<Record> {
     private List<String> words = new ArrayList<>();
 
     // Finds the step that keeps a resolver in a vat of any size. Off, since that took 22 s among 10,000,000 steps. Turn
-    // it on when the answer asks for it. See journal/diagnosis.md.
+    // it on when the answer asks for it. See journal/design/diagnosis.md.
     @Option(names = "--exact", description = "Search all of a vat's steps, however many there are.")
     private boolean exact;
 

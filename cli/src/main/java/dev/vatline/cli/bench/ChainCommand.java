@@ -72,7 +72,7 @@ final class ChainCommand extends Benchmark {
     private boolean keyed;
 
     // Says where the tail's time goes. It is off since each timed chain then costs eleven spans, of about 7 µs each.
-    // Turn it on to find a slow node or stage. See journal/explaining-the-tail.md.
+    // Turn it on to find a slow node or stage. See journal/design/explaining-the-tail.md.
     @Option(names = "--explain", description = "Trace the chains, and say where the slowest 1%% spent their time.")
     private boolean explain;
 

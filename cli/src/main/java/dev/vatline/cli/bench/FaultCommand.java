@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,7 +33,8 @@ final class FaultCommand extends Benchmark {
                 "pair: it and a neighbour lose each other.",
                 "zone: its whole zone goes silent.",
                 "two: it and another replica of its kernel die.",
-                "region: its whole region dies. This needs --spread."
+                "region: its whole region dies. This needs --spread.",
+                "power: every node is killed, and all but it start again. This needs --replicas 6."
             })
     private Mishap mishap = Mishap.KILL;
 
@@ -42,23 +44,14 @@ final class FaultCommand extends Benchmark {
             description = "How many nodes to start, in three regions. By default 9, or 18 for zone.")
     private @Nullable Integer nodesOption;
 
-    @Option(names = "--spread", description = "Put each kernel's replicas in three regions.")
-    private boolean spread;
-
-    @Option(names = "--replicas", paramLabel = "3|6", description = "Of each kernel.")
-    private int replicas = 3;
-
-    @Option(names = "--run-ahead", description = "With --spread, set run_ahead on every node.")
-    private boolean runAhead;
+    @Mixin
+    private SafetyOptions safety = new SafetyOptions();
 
     @Option(
             names = "--shape",
             paramLabel = "far|near|mixed",
             description = "Of the timed chains. By default near for pair, and otherwise far.")
     private ChainBench.@Nullable Shape shape;
-
-    @Option(names = "--keyed", description = "Send each chain with an idempotency key, in a named session.")
-    private boolean keyed;
 
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the peak load.")
     private double scale = 1;
@@ -72,10 +65,13 @@ final class FaultCommand extends Benchmark {
     @Override
     Figures measure() {
         int nodes = Objects.requireNonNullElse(nodesOption, mishap == Mishap.ZONE ? 18 : 9);
+        int replicas = safety.replicas;
+        boolean spread = safety.spread;
         require(replicas == 3 || replicas == 6, "--replicas must be 3 or 6, not " + replicas);
         int leastPerRegion = !spread ? replicas : mishap == Mishap.PAIR || mishap == Mishap.TWO ? 2 : replicas / 3;
         requireWithin("--nodes", nodes, 3L * leastPerRegion, ClusterPlan.MOST_NODES);
         require(spread || mishap != Mishap.REGION, "only kernels that are spread outlive a region: add --spread");
+        require(replicas == 6 || mishap != Mishap.POWER, "three replicas then need an operator: add --replicas 6");
         requireWithin("--seconds", seconds, 1, MOST_SECONDS);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
         require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
@@ -83,15 +79,12 @@ final class FaultCommand extends Benchmark {
                 mishap,
                 shape == null ? mishap.usualShape() : shape,
                 scale,
-                keyed,
+                safety.keyed,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(seconds),
                 seed);
-        ClusterPlan plan = ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .replicas(replicas)
+        ClusterPlan plan = safety.applyTo(ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS)))
                 .zones(mishap == Mishap.ZONE ? Math.min(3, nodes / 3) : 0)
-                .spread(spread)
-                .runningAhead(runAhead)
                 .javaOptions(javaOptions);
         return FaultBench.run(settings, plan, this::tell);
     }

@@ -1,12 +1,16 @@
 package dev.vatline.cli.bench;
 
+import dev.vatline.bench.chain.ChainBench;
+import dev.vatline.bench.chain.PeakRun;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.recover.RecoverBench;
 import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -20,6 +24,9 @@ final class RecoverCommand extends Benchmark {
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
     private int nodes = 9;
+
+    @Mixin
+    private SafetyOptions safety = new SafetyOptions();
 
     @Option(
             names = "--scale",
@@ -39,18 +46,21 @@ final class RecoverCommand extends Benchmark {
     @Override
     Figures measure() {
         requireWithin("--nodes", nodes, 3, ClusterPlan.MOST_NODES);
+        require(safety.replicas == 3 || safety.replicas == 6, "--replicas must be 3 or 6, not " + safety.replicas);
         requireWithin("--clients", clients, 1, 10_000);
         requireWithin("--warm-up", warmUpSeconds, 1, 3600);
         requireWithin("--patience", patienceSeconds, 1, 3600);
         require(scale == null || (scale > 0 && scale <= 100), "--scale must be above 0 and at most 100");
         var settings = new RecoverBench.Settings(
                 trouble,
-                nodes,
+                safety.keyed,
                 scale == null ? OptionalDouble.empty() : OptionalDouble.of(scale),
                 clients,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(patienceSeconds),
                 seed);
-        return RecoverBench.run(settings, javaOptions, this::tell);
+        ClusterPlan plan = safety.applyTo(ChainBench.plan(nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS)))
+                .javaOptions(javaOptions);
+        return RecoverBench.run(settings, plan, this::tell);
     }
 }

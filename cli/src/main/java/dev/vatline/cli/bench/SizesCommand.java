@@ -14,8 +14,8 @@ final class SizesCommand extends Benchmark {
             paramLabel = "CASE",
             split = ",",
             showDefaultValue = Visibility.NEVER,
-            description = "Some of: ${COMPLETION-CANDIDATES}.")
-    private List<SizesBench.Case> cases = List.of(SizesBench.Case.values());
+            description = "Some of: ${COMPLETION-CANDIDATES}. The last needs nine nodes, and runs only if it is named.")
+    private List<SizesBench.Case> cases = SizesBench.Case.usual();
 
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies each case's usual size.")
     private double scale = 1;
@@ -23,7 +23,7 @@ final class SizesCommand extends Benchmark {
     @Option(names = "--warm-ups", paramLabel = "N", description = "Runs of each case before the timed one.")
     private int warmUps = 2;
 
-    @Option(names = "--replicas", paramLabel = "1|3", description = "There are three nodes either way.")
+    @Option(names = "--replicas", paramLabel = "1|3", description = "The nodes are as many either way.")
     private int replicas = 3;
 
     @Override

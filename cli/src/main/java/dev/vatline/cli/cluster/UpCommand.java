@@ -49,7 +49,7 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable Integer replicas;
 
     // The cluster then survives a destroyed region. Off, since it needs three regions and 20 to 40% more processor
-    // time. Turn it on to try that loss, or to match a cluster that is spread. See journal/regions.md.
+    // time. Turn it on to try that loss, or to match a cluster that is spread. See journal/design/regions.md.
     @Option(names = "--spread", description = "Put each kernel's replicas in different regions.")
     private boolean spread;
 
@@ -67,7 +67,8 @@ final class UpCommand implements Callable<Integer> {
     private List<String> javaOptions = new ArrayList<>();
 
     // Lets a restored backup's HTTP services work. Off, since the copy would repeat the real cluster's calls. Turn it
-    // on once their addresses are stand-ins, or if the copy replaces the original. See journal/trial-restores.md.
+    // on once their addresses are stand-ins, or if the copy replaces the original. See
+    // journal/design/trial-restores.md.
     @Option(
             names = "--release-posts",
             description = "After a restore: from now on, post services' calls to their addresses.")

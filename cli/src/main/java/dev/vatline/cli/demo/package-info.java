@@ -1,2 +1,6 @@
-/** The demonstration. */
+/**
+ * The demonstration.
+ *
+ * <p>Always true here: it ends by counting the money in every account, so a wrong answer fails it.
+ */
 package dev.vatline.cli.demo;

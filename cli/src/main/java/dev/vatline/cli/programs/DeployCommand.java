@@ -9,7 +9,8 @@ import picocli.CommandLine.Option;
 @Command(name = "deploy", description = "Check a program and store it in the cluster.")
 public final class DeployCommand extends JarCommand {
     // Lets parked class-path vats run again. Off, since only one program can have them, and it then reaches every vat.
-    // Turn it on after upgrading a cluster that has some. It has no gain to measure. See journal/trusted-programs.md.
+    // Turn it on after upgrading a cluster that has some. It has no gain to measure. See
+    // journal/design/trusted-programs.md.
     @Option(
             names = "--adopt",
             description = "Take over the vats that an earlier release ran from the nodes' class path.")

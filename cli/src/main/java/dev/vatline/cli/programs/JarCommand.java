@@ -27,7 +27,7 @@ abstract class JarCommand extends Connected {
     private @Nullable String name;
 
     // Lets a program use other programs' vats by name. Off, since it could end them too. Name only those that it needs.
-    // It has no gain to measure. See journal/directory.md.
+    // It has no gain to measure. See journal/design/directory.md.
     @Option(
             names = "--reach",
             paramLabel = "VAT",
@@ -38,7 +38,7 @@ abstract class JarCommand extends Connected {
 
     // Lets a jar pass where a check cannot prove it safe. Off, since a mistaken word gives wrong answers. Use it once
     // you
-    // have checked what the refusal asks. It has no gain to measure. See journal/upgrades-that-prove.md.
+    // have checked what the refusal asks. It has no gain to measure. See journal/design/upgrades-that-prove.md.
     @Option(
             names = "--vouch",
             paramLabel = "CLAIM",
@@ -46,7 +46,7 @@ abstract class JarCommand extends Connected {
             description = "What you know to be true, though it cannot be checked. A refusal gives the claim to use.")
     private List<String> vouched = new ArrayList<>();
     // Lets a program use files, sockets, threads and static state. It gains no speed. Off, since the code can then read
-    // a node's keys. Turn it on only for your own code that the checks refuse. See journal/trusted-programs.md.
+    // a node's keys. Turn it on only for your own code that the checks refuse. See journal/design/trusted-programs.md.
     @Option(names = "--trusted", description = "Skip the isolation checks. Every node needs allow_trusted = true.")
     private boolean isTrusted;
 

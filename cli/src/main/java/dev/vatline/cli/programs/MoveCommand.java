@@ -31,7 +31,7 @@ final class MoveCommand extends Connected {
     private Destination destination = new Destination();
 
     // Moves a vat that was placed on purpose. Off, since its program may rely on short hops to its neighbours. Turn it
-    // on if that placement no longer matters. Its gain was not measured. See journal/switches.md.
+    // on if that placement no longer matters. Its gain was not measured. See journal/design/switches.md.
     @Option(
             names = "--force",
             description = "Even if it was created on a kernel or beside a vat, or has one beside it.")

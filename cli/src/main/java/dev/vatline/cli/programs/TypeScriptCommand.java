@@ -23,7 +23,7 @@ public final class TypeScriptCommand implements Callable<Integer> {
     private Path jar = Path.of("");
 
     // Gives the types of a jar that the isolation checks refuse. Off, since its code could then read this user's files.
-    // Turn it on only for your own trusted program. It has no gain to measure. See journal/trusted-programs.md.
+    // Turn it on only for your own trusted program. It has no gain to measure. See journal/design/trusted-programs.md.
     @Option(names = "--trusted", description = "Load it as 'deploy --trusted' would. Its code may run, unchecked.")
     private boolean isTrusted;
 

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 @Command(name = "upgrade", description = "Switch a program's vats to a new version, with their calls in flight.")
 public final class UpgradeCommand extends JarCommand {
     // Lets a program drop what it no longer uses. Off, since saved objects, waiting steps and callers may still need
-    // it. Turn it on once none does. Its gain was not measured. See journal/upgrades.md.
+    // it. Turn it on once none does. Its gain was not measured. See journal/design/upgrades.md.
     @Option(
             names = "--allow-removals",
             description = "Let it remove methods, steps, classes and tables. Calls to a removed method then fail.")

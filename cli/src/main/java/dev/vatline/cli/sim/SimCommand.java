@@ -28,6 +28,7 @@ public final class SimCommand implements Callable<Integer> {
     private static final int MOST_NODES = 1000;
     private static final int PAUSES_EVERY = 8;
     private static final int VERSIONS_EVERY = 6;
+    private static final int SHARING_EVERY = 8;
     private static final int SERVICES_EVERY = 3;
     private static final int MOST_EXPLAINED = 5;
 
@@ -160,6 +161,7 @@ public final class SimCommand implements Callable<Integer> {
         Setting setting = cluster(ofSeed).withWideningMap();
         setting = new SplittableRandom(ofSeed * 89).nextBoolean() ? setting.withArchive() : setting;
         setting = new SplittableRandom(ofSeed * 103).nextInt(VERSIONS_EVERY) == 0 ? setting.withVersions() : setting;
+        setting = new SplittableRandom(ofSeed * 131).nextInt(SHARING_EVERY) == 0 ? setting.withSharing() : setting;
         setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
                 ? setting.withEvents().withLanes().withServices()
                 : setting;

@@ -30,7 +30,7 @@ class NodeCheckTest {
     }
 
     @Test
-    void oneThatWasFoundedWithOtherSettingsWhetherOrNotItsNodeRuns() throws IOException {
+    void aFolderThatWasFoundedWithOtherSettingsIsRefusedWhetherOrNotItsNodeRuns() throws IOException {
         try (var _ = NodeProcess.openData(ConfigFile.read(configure("data", 1)))) {
             assertThat(check("data", 1)).isZero();
             assertThatThrownBy(() -> check("data", 2)).hasMessageContaining("belongs to");
@@ -39,7 +39,7 @@ class NodeCheckTest {
     }
 
     @Test
-    void aPlainFileOrAPathThroughOne() throws IOException {
+    void aPlainFileOrAPathThroughOneIsRefused() throws IOException {
         assertThatThrownBy(() -> check("ann.pem", 1)).hasMessageContaining("is not a folder");
         assertThatThrownBy(() -> check("ann.pem/data", 1)).hasMessageContaining("is not a folder");
         assertThat(check("new/data", 1)).isZero();
@@ -47,7 +47,7 @@ class NodeCheckTest {
     }
 
     @Test
-    void oneWhoseRestoreWasInterrupted() throws IOException {
+    void aFolderWhoseRestoreWasInterruptedIsRefused() throws IOException {
         World world = World.plan().regions("east").start();
         Backup.take(world.operator("east"), world::await, folder.resolve("backup"), 1, world.now(), (_, _, _) -> {});
         Restore backup = Restore.open(folder.resolve("backup"));

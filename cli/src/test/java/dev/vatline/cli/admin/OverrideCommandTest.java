@@ -33,7 +33,7 @@ class OverrideCommandTest {
     }
 
     @Test
-    void itCanBeRepeatedAfterAnInterruption() throws InterruptedException {
+    void anOverrideCanBeRepeatedAfterAnInterruption() throws InterruptedException {
         override(List.of(ClusterMetadata.KEEPERS), this::askToOverride);
         said.clear();
 
@@ -53,7 +53,7 @@ class OverrideCommandTest {
     }
 
     @Test
-    void oneThatChangesNothingIsNotCalledDone() {
+    void anOverrideThatChangesNothingIsNotCalledDone() {
         assertThatThrownBy(() -> override(List.of(0), _ -> new AdminReply.Done()))
                 .hasMessageContaining("kernel 0 is not serving");
 

@@ -33,20 +33,20 @@ class TokenCommandTest {
     }
 
     @Test
-    void itIsKeptIfTheTokenWasMadeAllTheSame() {
+    void theSecretIsKeptIfTheTokenWasMadeAllTheSame() {
         assertThatThrownBy(() -> issueUnanswered(TOKEN))
                 .hasMessageContainingAll("the token new exists", "not confirmed: no answer");
         assertThat(file).hasContent("a secret");
     }
 
     @Test
-    void itIsDeletedIfAnotherTokenHasTheName() {
+    void theSecretIsDeletedIfAnotherTokenHasTheName() {
         assertThatThrownBy(() -> issueUnanswered(token("another secret"))).isSameAs(failure);
         assertThat(file).doesNotExist();
     }
 
     @Test
-    void itIsKeptIfTheMapCannotSayWhetherTheTokenWasMade() {
+    void theSecretIsKeptIfTheMapCannotSayWhetherTheTokenWasMade() {
         Consumer<MetadataChange> unanswered = _ -> {
             throw failure;
         };

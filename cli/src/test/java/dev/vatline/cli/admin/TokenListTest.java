@@ -19,7 +19,7 @@ class TokenListTest {
     private final StringBuilder out = new StringBuilder();
 
     @Test
-    void itIsTheMaps() {
+    void theListOfTokensIsTheMaps() {
         World world = World.plan().regions("east").start();
         AdminReply map = world.await(world.operator("east").ask(new AdminRequest.ReadCharter()));
 
@@ -29,7 +29,7 @@ class TokenListTest {
     }
 
     @Test
-    void orSaysThatItIsNot() {
+    void aListFromANodesOwnCopySaysThatItMayBeOld() {
         var map = new AdminReply.Unavailable("cut off");
 
         assertThatThrownBy(() -> TokenCommand.print(map, () -> OLD_COPY, false, out::append))

@@ -92,8 +92,13 @@ class BenchIT {
     @ParameterizedTest
     @EnumSource
     void chainsAreTimedThroughEachFault(Mishap mishap) throws Exception {
-        JsonNode figures = figures(start("fault %s --spread --nodes %d --scale 0.1 --warm-up 0 --seconds 2"
-                .formatted(mishap, mishap == Mishap.PAIR || mishap == Mishap.TWO ? 6 : 3)));
+        String shape = switch (mishap) {
+            case PAIR, TWO -> "--nodes 6";
+            case POWER -> "--nodes 6 --replicas 6";
+            default -> "--nodes 3";
+        };
+        JsonNode figures =
+                figures(start("fault %s --spread %s --scale 0.1 --warm-up 0 --seconds 2".formatted(mishap, shape)));
 
         assertThat(figures.get("chains").asInt()).isGreaterThanOrEqualTo(79);
         assertThat(figures.get("worst_over_floor_ms").asDouble()).isPositive().isFinite();

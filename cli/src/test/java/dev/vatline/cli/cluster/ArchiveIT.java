@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/backup.md on real processes: archives among payments and crashes, and restores to three chosen times. */
+/** Follows docs/operate/backup.md on real processes: archives among payments and crashes, and restores to three chosen times. */
 class ArchiveIT {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** Follows docs/backup.md on real processes: backs up among payments, and restores in place and as the local cluster. */
+/** Follows docs/operate/backup.md on real processes: backs up among payments, and restores in place and as the local cluster. */
 class BackupIT {
     static final int BANKS = 3;
     private static final long OPENING_CENTS = 1_000_000_000;

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Follows docs/bad-deployment.md on real nodes, and interrupts a round. */
+/** Follows docs/operate/bad-deployment.md on real nodes, and interrupts a round. */
 @Timeout(400)
 class BadDeploymentIT extends OnThreeNodes {
     private static final int ACCOUNTS = 120;
@@ -155,7 +155,7 @@ class BadDeploymentIT extends OnThreeNodes {
 
     /** By the guide's own query. */
     private Map<String, Long> damage() throws Exception {
-        String guide = Files.readString(Path.of("../docs/bad-deployment.md"));
+        String guide = Files.readString(Path.of("../docs/operate/bad-deployment.md"));
         String query = guide.substring(guide.indexOf("WITH\n"), guide.indexOf(";\n```"));
         Map<String, Long> cents = new TreeMap<>();
         try (Connection database = DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("after.db"));

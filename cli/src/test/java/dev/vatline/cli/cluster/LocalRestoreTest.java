@@ -50,7 +50,7 @@ class LocalRestoreTest {
     }
 
     @Test
-    void withoutThatRegionTheOthersGrowToHoldTheirReplicas() {
+    void withoutTheThirdRegionTheOthersGrowToHoldTheirReplicas() {
         ClusterMap map = metadata.map();
         List<Member> nodes = new ArrayList<>(map.nodes());
         nodes.set(2, map.node(2).with(Standing.REMOVED));

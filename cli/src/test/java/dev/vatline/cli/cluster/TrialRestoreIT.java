@@ -53,7 +53,7 @@ class TrialRestoreIT {
 
     @Test
     @Timeout(300)
-    void itsCallsWaitUntilTheyAreReleased() throws Exception {
+    void aTrialRestoresCallsWaitUntilTheyAreReleased() throws Exception {
         Post underWay = backUpDuringTheFirstOfTwoCalls();
         vatline.succeed("restore saved");
         vatline.succeed("cluster up");

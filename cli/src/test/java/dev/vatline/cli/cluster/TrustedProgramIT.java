@@ -85,7 +85,7 @@ class TrustedProgramIT {
     }
 
     @Test
-    void itsRunawayTurnsAreUndoneAndItSeesNothingOfItsHost() {
+    void aTrustedProgramsRunawayTurnsAreUndoneAndItSeesNothingOfItsHost() {
         ClusterPlan plan = ClusterPlan.of(3).javaOptions(List.of("-Duser.timezone=America/Lima", "-Duser.language=tr"));
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(cluster.operatorOptions())) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Follows docs/diagnosis.md with the packaged launcher, against real nodes. {@code -Dvatline.promises} sets the load. */
+/** Follows docs/operate/diagnosis.md with the packaged launcher, against real nodes. {@code -Dvatline.promises} sets the load. */
 @Timeout(900)
 class DiagnosisIT {
     private static final int PROMISES = Integer.getInteger("vatline.promises", 5000);
@@ -194,7 +194,7 @@ class DiagnosisIT {
                 callMicros.get(callMicros.size() / 2),
                 callMicros.getLast(),
                 // Prints each command's output, which is long, and so off. Turn it on to read it. Its gain was not
-                // measured. See journal/diagnosis.md.
+                // measured. See journal/design/diagnosis.md.
                 Boolean.getBoolean("vatline.show") ? text : "");
         assertThat(process.exitValue()).as(text).isEqualTo(exitCode);
         assertThat(text).doesNotContain("\u001b", "\u009b");

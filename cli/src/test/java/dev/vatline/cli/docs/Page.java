@@ -18,9 +18,9 @@ public record Page(Path file) {
     /** One fenced block. */
     record Block(String language, String text) {}
 
-    /** The README and every page of docs. */
+    /** The README and every page of docs, in all its folders. */
     public static List<Page> manual() throws IOException {
-        try (Stream<Path> docs = Files.list(REPOSITORY.resolve("docs"))) {
+        try (Stream<Path> docs = Files.walk(REPOSITORY.resolve("docs"))) {
             return Stream.concat(Stream.of(REPOSITORY.resolve("README.md")), docs.sorted())
                     .filter(file -> file.toString().endsWith(".md"))
                     .map(Page::new)

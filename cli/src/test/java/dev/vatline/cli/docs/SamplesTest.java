@@ -59,7 +59,7 @@ class SamplesTest {
                 .isEmpty();
     }
 
-    /** Each later sample adds its tables to the first, which is a whole file. */
+    /** One sample is a whole file, and each of the others adds its tables to that. */
     @Test
     void theSamplesOfConfigurationAreValid(@TempDir Path folder) throws IOException {
         Path secrets = folder.resolve("secrets");
@@ -68,7 +68,8 @@ class SamplesTest {
         for (Page page : Page.manual()) {
             page.blocks().stream()
                     .filter(block -> block.language().equals("toml"))
-                    .forEach(block -> toml.append(block.text()));
+                    .map(Page.Block::text)
+                    .forEach(sample -> toml.insert(sample.startsWith("[") ? toml.length() : 0, sample));
         }
         Path file = folder.resolve("eu-1.toml");
         PrivateFiles.create(file, toml.toString());

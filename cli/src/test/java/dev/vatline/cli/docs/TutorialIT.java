@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Does what docs/tutorial.md says, outside the checkout: types its commands, makes its edits and expects its output. */
+/** Does what docs/start/tutorial.md says, outside the checkout: types its commands, makes its edits and expects its output. */
 class TutorialIT {
     private static final Path LAUNCHER = Path.of(System.getProperty("vatline.launcher"));
 
@@ -63,7 +63,7 @@ class TutorialIT {
     @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = ThreadMode.SEPARATE_THREAD)
     void aNewProjectIsBuiltTestedDeployedCalledAndUpgradedUnderLoad() throws IOException {
         int audits = 0;
-        for (Page.Block block : new Page(Page.REPOSITORY.resolve("docs/tutorial.md")).blocks()) {
+        for (Page.Block block : new Page(Page.REPOSITORY.resolve("docs/start/tutorial.md")).blocks()) {
             if (block.language().equals("diff")) {
                 edit(block.text());
             } else if (block.language().equals("console")) {

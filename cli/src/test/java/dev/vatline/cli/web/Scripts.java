@@ -42,7 +42,7 @@ public final class Scripts {
         if (!isThere) {
             String message = "SKIPPED " + test + ", which needs " + tool;
             // Makes a missing tool fail the build. Off, so that the tests run without Node.js or a browser. CI turns it
-            // on. Its gain was not measured. See journal/switches.md.
+            // on. Its gain was not measured. See journal/design/switches.md.
             assertThat(System.getenv("VATLINE_SKIP_NOTHING")).as(message).isNull();
             System.err.println(message);
             abort(message);

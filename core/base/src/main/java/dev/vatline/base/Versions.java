@@ -4,7 +4,7 @@ package dev.vatline.base;
  * The cluster versions that a release has. One number covers every packet and every stored format.
  *
  * <p>A node reads the forms of all its versions, and writes only those of its cluster's. So two releases that share a version
- * can serve together. journal/rolling-upgrades.md says how to add one.
+ * can serve together. journal/design/rolling-upgrades.md says how to add one.
  */
 public record Versions(int oldest, int newest) {
     /** That of release 0.4.0, and the first. No node serves at it, but stored data may name it. */

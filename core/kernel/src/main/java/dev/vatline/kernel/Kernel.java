@@ -213,6 +213,9 @@ public interface Kernel {
     /** From its next batch on, it writes the forms of this cluster version, and no release that lacks that can open its rows. */
     void raiseVersion(int version);
 
+    /** Whether it has yet to hear that all kernels have done their part of that raise. */
+    boolean isRaising();
+
     /** The cluster version whose forms it writes. */
     int version();
 

@@ -1,6 +1,7 @@
 package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
@@ -456,7 +457,16 @@ final class KernelStateMachine implements Kernel {
 
     @Override
     public void raiseVersion(int version) {
+        boolean mayHaveOldLanes = store.version() < Versions.V6 && version >= Versions.V6 && !store.isNew();
         store.raiseVersion(version);
+        if (mayHaveOldLanes) {
+            hosting.finishRaise();
+        }
+    }
+
+    @Override
+    public boolean isRaising() {
+        return protocol.kinSweep.isRaising();
     }
 
     @Override

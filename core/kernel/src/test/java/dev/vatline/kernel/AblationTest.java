@@ -9,9 +9,11 @@ import java.lang.classfile.CodeBuilder;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Takes one rule at a time out of a copy of the kernel. The seeds that the tests run must show what it was for. */
+@Tag("long")
 class AblationTest {
     /** Runs a seed inside the copy. */
     public static final class Symptom implements LongFunction<String> {

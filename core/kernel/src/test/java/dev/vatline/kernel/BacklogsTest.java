@@ -20,11 +20,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test builds a backlog, starts a leader that has none of it in memory, and holds each of its steps to a budget. */
+@Tag("long")
 class BacklogsTest {
     private static final int MANY = 6000;
     private static final int BUDGET_ROWS = 2500;
@@ -69,7 +71,7 @@ class BacklogsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itFollowsAStepWhosePromiseComesToLeadToItsObjectAfterASearch(boolean stallsFirst) {
+    void aCallFollowsAStepWhosePromiseComesToLeadToItsObjectAfterASearch(boolean stallsFirst) {
         long carol = script.vat("carol", 2);
         long pool = lendOften(script.vat("pool", 1), carol);
         long other = make(carol);

@@ -149,7 +149,7 @@ class CapsTest {
     /** A turn's own fields are saved before its rows, its steps and the objects that it made. */
     @ParameterizedTest
     @ValueSource(strings = {"row", "step", "child"})
-    void itStaysBrokenIfOneTurnMovesItOutOfItsField(String where) {
+    void aCutReferenceStaysBrokenIfOneTurnMovesItOutOfItsField(String where) {
         long object = refuseASendToItself("field");
         script.on("shift", play -> {
             play.act(new Act.Save(play.self(), value("")));
@@ -174,7 +174,7 @@ class CapsTest {
     }
 
     @Test
-    void itIsPassedOnAsBrokenByTheTurnThatLetsGoOfIt() {
+    void aCutReferenceIsPassedOnAsBrokenByTheTurnThatLetsGoOfIt() {
         long object = refuseASendToItself("field");
         script.on("give", play -> {
             play.act(new Act.Save(play.self(), value("")));

@@ -12,10 +12,12 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Very many vats, each of them light, fill a queue that they share with Ann. */
+@Tag("long")
 class CrowdsTest {
     private Script script = new Script();
     private int done;

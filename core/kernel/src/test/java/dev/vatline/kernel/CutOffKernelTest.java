@@ -148,7 +148,7 @@ class CutOffKernelTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"handOn", "crash", "move", "lateOutcome"})
-    void suchAStepRunsOnceAndLeavesNothing(String twist) {
+    void aStepThatHearsOfItsPromisePastACutRunsOnceAndLeavesNothing(String twist) {
         Act.MakePromise made = client.makePromise();
         script.on(
                 "hand", play -> play.tell(play.argument(0), twist.equals("handOn") ? twist : "wait", play.argument(1)));

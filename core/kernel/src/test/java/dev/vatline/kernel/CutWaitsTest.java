@@ -61,7 +61,7 @@ class CutWaitsTest {
     }
 
     @Test
-    void itRunsForAReferenceThatWasAPromise() {
+    void aWaitForACutRunsForAReferenceThatWasAPromise() {
         watchPromiseForSink();
 
         client.ask(ann, "flood 60");
@@ -110,7 +110,7 @@ class CutWaitsTest {
     }
 
     @Test
-    void itRunsAfterItsObjectHasMoved() {
+    void aWaitForACutRunsAfterItsObjectHasMoved() {
         client.ask(ann, "watch", sink);
         client.await(script.move(sink, 2, 0));
         client.ask(ann, "flood 1");
@@ -123,7 +123,7 @@ class CutWaitsTest {
     }
 
     @Test
-    void itDoesNotRunForTheConnectionThatItsReferenceHasLeft() {
+    void aWaitForACutDoesNotRunForTheConnectionThatItsReferenceHasLeft() {
         watchPromiseForSink();
 
         client.ask(ann, "flood 60", script.vat("other", 0));
@@ -132,7 +132,7 @@ class CutWaitsTest {
     }
 
     @Test
-    void itRunsIfItsReferenceComesToAConnectionThatIsCutAlready() {
+    void aWaitForACutRunsIfItsReferenceComesToAConnectionThatIsCutAlready() {
         Act.MakePromise promised = client.makePromise();
         client.ask(ann, "watch", promised.promise());
         script.rig.network.freeze(1, 2, 10_000);

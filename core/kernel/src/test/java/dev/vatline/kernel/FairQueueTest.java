@@ -8,7 +8,8 @@ import dev.vatline.kernel.flow.FairQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FairQueueTest {
     private static final long QUANTUM = 1_000;
@@ -153,17 +154,26 @@ class FairQueueTest {
         assertThat(work(QUANTUM_BYTES / 5, false)).isZero();
     }
 
-    @Test
-    void flowsThatKeepWakingDoNotStarveABacklog() {
-        assertThat(backlogsPartOfAnEqualShare()).isGreaterThan(0.2);
+    @ParameterizedTest
+    @CsvSource({"4, 1", "8, 1", "50, 1", "1000, 1", "8, 9", "50, 9", "8, 30", "50, 30"})
+    void aBacklogKeepsItsShareBesideFlowsThatKeepWaking(int flows, int size) {
+        assertThat(partOfAnEqualShare(flows, size, true)).isGreaterThan(0.8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 9", "50, 9", "50, 30"})
+    void aFlowOfLargerPiecesKeepsItsShareThoughItAlsoRunsOutOfWork(int flows, int size) {
+        assertThat(partOfAnEqualShare(flows, size, false)).isGreaterThan(0.8);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "over eight flows that keep waking are let off everything",
-            withExceptions = AssertionError.class)
-    void aBacklogKeepsItsShareBesideFlowsThatKeepWaking() {
-        assertThat(backlogsPartOfAnEqualShare()).isGreaterThan(0.8);
+    void aNewFlowPassesManyLightOnesThatKeepWaking() {
+        LongStream.rangeClosed(1, 50).forEach(processor::wake);
+        LongStream.range(0, 5_000).forEach(_ -> processor.wake(work(QUANTUM_BYTES / 5, false)));
+
+        processor.wake(0);
+
+        assertThat(work(QUANTUM_BYTES / 5, false)).isZero();
     }
 
     @Test
@@ -178,19 +188,52 @@ class FairQueueTest {
         assertThat(processor.hasFlow(false)).isFalse();
     }
 
-    /** Flow 0 never runs out of work. Each of the others does after a small piece, and has more at once. */
-    private double backlogsPartOfAnEqualShare() {
-        int flows = 50;
-        LongStream.range(0, flows).forEach(processor::wake);
-        int pieces = 100_000;
-        int backlogsPieces = 0;
-        for (int piece = 0; piece < pieces; piece++) {
-            long flow = processor.take(true);
-            processor.worked(0, QUANTUM_BYTES / 10, flow == 0);
-            processor.wake(flow);
-            backlogsPieces += flow == 0 ? 1 : 0;
+    @Test
+    void twoInterruptedSlicesDoNotMakeAQuickFlowHeavy() {
+        takeMillis(0, 0, 6, 6);
+
+        assertThat(isLight()).isTrue();
+    }
+
+    @Test
+    void aFlowOfSlowTurnsIsHeavyFromItsThirdUntilItHasHadSomeQuickOnes() {
+        takeMillis(5, 5, 5);
+        assertThat(isLight()).isFalse();
+        takeMillis(5, 5, 5, 5, 5, 5, 0, 0);
+        assertThat(isLight()).isFalse();
+
+        takeMillis(0, 0);
+
+        assertThat(isLight()).isTrue();
+    }
+
+    private void takeMillis(long... slices) {
+        for (long millis : slices) {
+            processor.wake(0);
+            processor.take(true);
+            processor.worked(millis * 1_000_000, 0, false);
         }
-        return (double) backlogsPieces * flows / pieces;
+    }
+
+    private boolean isLight() {
+        processor.wake(0);
+        return processor.hasFlow(false);
+    }
+
+    /** Flow 0's pieces are {@code size} times the others'. Those run out of work after each piece, and have more at once. */
+    private double partOfAnEqualShare(int flows, int size, boolean hasBacklog) {
+        LongStream.range(0, flows).forEach(processor::wake);
+        long all = 0;
+        long own = 0;
+        for (int piece = 0; piece < 100_000; piece++) {
+            long flow = processor.take(true);
+            long bytes = QUANTUM_BYTES / 10 * (flow == 0 ? size : 1);
+            processor.worked(0, bytes, flow == 0 && hasBacklog);
+            processor.wake(flow);
+            all += bytes;
+            own += flow == 0 ? bytes : 0;
+        }
+        return (double) own * flows / all;
     }
 
     private void workAlone(long flow) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the kernel does in steps, in windows or with weights is only tested by more than one step's worth. */
+@Tag("long")
 class LargeNumbersTest {
     private final Script script = new Script();
     private final Caller client = script.client;

@@ -225,7 +225,7 @@ class LongPathsTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void itDoesSoAfterALossHasBeenRepaired() {
+    void anUnheldLongPathGivesItsValueAfterALossHasBeenRepaired() {
         assertLongPathResolvesAfter(() ->
                 script.rig.machines.subList(0, 2).forEach(machine -> machine.use(kernel -> kernel.abandon(2, true))));
     }

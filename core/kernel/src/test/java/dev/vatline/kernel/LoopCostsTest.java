@@ -33,7 +33,7 @@ class LoopCostsTest {
     }
 
     @Test
-    void oneThatForwardsItsResolversWhileItsCallersWatchLags() {
+    void aLoopCostsNoMoreIfItForwardsItsResolversWhileItsCallersWatchLags() {
         script.on("again", play -> {
             if (play.number() > 0) {
                 play.tell(

@@ -82,7 +82,7 @@ class ManyReferencesTest {
 
     /** Bob's entry for the account lingers, since his call on it follows one from a kernel that is cut off. */
     @Test
-    void itDoesNotWaitBehindAnEntryWhoseCallIsStuck() {
+    void whatWasPutOffDoesNotWaitBehindAnEntryWhoseCallIsStuck() {
         long account = script.vat("account", 1);
         long bob = script.vat("bob", 1);
         long messenger = script.vat("messenger", 0);
@@ -110,7 +110,7 @@ class ManyReferencesTest {
     }
 
     @Test
-    void itMovesWithItsVat() {
+    void whatWasPutOffMovesWithItsVat() {
         long objectsBefore = objects();
         gather("Fields");
         long settledBefore = script.rig.total(Census::settledPromises) + 1;

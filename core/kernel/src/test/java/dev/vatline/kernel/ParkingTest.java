@@ -39,7 +39,7 @@ class ParkingTest {
     }
 
     @Test
-    void itsObjectWaitsInOrderThroughACrashWhileOthersGoOn() {
+    void aParkedTurnsObjectWaitsInOrderThroughACrashWhileOthersGoOn() {
         script.client.tell(ann, "later");
         numbered("call", 300).forEach(text -> script.client.tell(ann, text, bob));
         script.client.tell(bob, "other");
@@ -148,7 +148,7 @@ class ParkingTest {
     }
 
     @Test
-    void itsOwnTimersKeepTheirOrderAndHoldUpNoOtherObjects() {
+    void aParkedTurnsOwnTimersKeepTheirOrderAndHoldUpNoOtherObjects() {
         script.on("set", play -> {
             for (int timer : List.of(3, 1, 4, 2)) {
                 play.act(new Act.Await(

@@ -40,7 +40,7 @@ class StuckFramesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {300, 3000})
-    void theyAlsoRetireBehindManyStuckTargets(int moreTargets) {
+    void otherEntriesRetireBehindManyStuckTargets(int moreTargets) {
         tradeDuringACut(1, moreTargets);
     }
 

@@ -34,7 +34,7 @@ class TimerLinesTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void theyFireOnceAndByTheirTimesAndThenInTheOrderInWhichTheyWereSet(int seed) {
+    void timersFireOnceAndByTheirTimesAndThenInTheOrderInWhichTheyWereSet(int seed) {
         Random dice = new Random(seed);
         Script script = new Script(Settings.DEFAULT.withChunkBytes(512 << seed % 8));
         long ann = script.vat("ann", 0);

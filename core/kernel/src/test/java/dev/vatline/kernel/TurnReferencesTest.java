@@ -53,7 +53,7 @@ class TurnReferencesTest {
     }
 
     @Test
-    void oneWithAFewLessIsNot() {
+    void aTurnJustUnderTheLimitOfReferencesIsNotRefused() {
         assertThat(client.ask(ann, "put " + MOST)).isInstanceOf(Outcome.Data.class);
         client.ask(ann, "send " + MOST / 2, bob);
         script.settle();
@@ -61,7 +61,7 @@ class TurnReferencesTest {
     }
 
     @Test
-    void thoseThatAreRepeatedNewOrInItsFieldsAlreadyDoNotCount() {
+    void referencesThatAreRepeatedNewOrInTheFieldsAlreadyDoNotCount() {
         script.on("broadcast", play -> {
             for (int i = 0; i < 10; i++) {
                 play.tell(play.argument(0), "take", first(play));

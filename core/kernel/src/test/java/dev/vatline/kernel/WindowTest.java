@@ -16,7 +16,7 @@ class WindowTest {
     private final Window window = new Window();
 
     @Test
-    void itIsTheSoftLimitUntilACallHasHadToQueue() {
+    void aWindowIsTheSoftLimitUntilACallHasHadToQueue() {
         window.widen(UNDER_WAY, NOW);
 
         assertThat(window.bytes(SOFT)).isEqualTo(SOFT);
@@ -24,7 +24,7 @@ class WindowTest {
     }
 
     @Test
-    void itThenClosesOnWhatIsUnderWayButNeverToNothing() {
+    void afterACallHasQueuedAWindowClosesOnWhatIsUnderWayButNeverToNothing() {
         window.narrow(UNDER_WAY, SOFT, NOW);
         assertThat(window.bytes(SOFT)).isEqualTo(UNDER_WAY - 1);
 
@@ -33,7 +33,7 @@ class WindowTest {
     }
 
     @Test
-    void itWidensByAnEighthOfWhatIsDeliveredUpToTheSoftLimit() {
+    void aWindowWidensByAnEighthOfWhatIsDeliveredUpToTheSoftLimit() {
         window.narrow(UNDER_WAY + 1, SOFT, NOW);
 
         window.widen(8_000, NOW);

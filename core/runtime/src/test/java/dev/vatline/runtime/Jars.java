@@ -9,9 +9,13 @@ import java.io.OutputStream;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -25,7 +29,12 @@ public final class Jars {
                     + " import java.time.*; import java.util.stream.*; import java.util.function.*; ";
 
     private static final JavaCompiler COMPILER = ToolProvider.getSystemJavaCompiler();
-    private static final StandardJavaFileManager FILES = COMPILER.getStandardFileManager(null, null, null);
+
+    /** Each is slow to make, and serves one compilation at a time. */
+    private static final Deque<JavaFileManager> IDLE_FILES = new ConcurrentLinkedDeque<>();
+
+    /** Each of those keeps several MiB for good, and the tests' heap is small however many cores there are. */
+    private static final Semaphore COMPILATIONS = new Semaphore(4);
 
     private Jars() {}
 
@@ -34,9 +43,21 @@ public final class Jars {
         return zip(classes(source, options));
     }
 
-    public static synchronized Map<String, byte[]> classes(String source, String... options) {
+    public static Map<String, byte[]> classes(String source, String... options) {
+        COMPILATIONS.acquireUninterruptibly();
+        JavaFileManager files = Objects.requireNonNullElseGet(
+                IDLE_FILES.poll(), () -> COMPILER.getStandardFileManager(null, null, null));
+        try {
+            return compileWith(files, source, options);
+        } finally {
+            IDLE_FILES.push(files);
+            COMPILATIONS.release();
+        }
+    }
+
+    private static Map<String, byte[]> compileWith(JavaFileManager input, String source, String... options) {
         Map<String, ByteArrayOutputStream> classes = new TreeMap<>();
-        JavaFileManager output = new ForwardingJavaFileManager<>(FILES) {
+        JavaFileManager output = new ForwardingJavaFileManager<>(input) {
             @Override
             public JavaFileObject getJavaFileForOutput(
                     Location location, String name, JavaFileObject.Kind kind, FileObject sibling) {

@@ -65,6 +65,19 @@ public sealed interface Act {
     record Kin(long object, LabelId label) implements OfVat {}
 
     /**
+     * Tells this kernel the kin of an object that was made before cluster version 6. Only the system vat can.
+     *
+     * @param home where it was lately, in case its maker has been abandoned
+     */
+    record LearnKin(long object, LabelId label, int home) implements OfVat {}
+
+    /** Gives the kins that this kernel has learned to one more page of its c-lists. Only the system vat can. */
+    record SweepKin() implements OfVat {}
+
+    /** Says that every kernel has done so, which ends the raise to version 6. Only the system vat can. */
+    record EndRaise() implements OfVat {}
+
+    /**
      * Lets the turn's last send on a reference pass a cut, if an earlier one of this turn was taken. That send is small, and only asks
      * when those have arrived. This act comes just before it.
      */

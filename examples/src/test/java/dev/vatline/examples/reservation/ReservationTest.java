@@ -18,11 +18,13 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class ReservationTest {
     private static final Duration REVIEW = Duration.ofSeconds(2);
     private static final Duration LONG_ENOUGH = Duration.ofMinutes(5);

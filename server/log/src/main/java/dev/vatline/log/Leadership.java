@@ -4,6 +4,7 @@ import dev.vatline.base.RowFetcher;
 import dev.vatline.base.Rows;
 import dev.vatline.log.store.View;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One replica's time as the leader of a kernel. It starts once everything that earlier leaders committed is in {@link
@@ -38,6 +39,11 @@ public interface Leadership {
         return false;
     }
 
+    /** Empty unless the group {@linkplain dev.vatline.log.rejoin.DesiredMembers#setTakesAttendance takes attendance}. */
+    default Optional<Attendance> attendance() {
+        return Optional.empty();
+    }
+
     /**
      * The follower that would learn of the next commit in the region of {@code destination}, sooner than this leader could
      * tell it. {@link Replica#NOBODY} if there is none.
@@ -59,7 +65,7 @@ public interface Leadership {
         return 0;
     }
 
-    /** Whether a handover could lose the next batch. That lasts until a successor that was asked is known to have declined. */
+    /** Whether a handover could lose the next batch. That lasts until a successor that was asked has declined, or is absent. */
     default boolean mayBeHandingOver() {
         return false;
     }

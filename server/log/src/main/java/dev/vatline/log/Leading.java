@@ -54,6 +54,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     private final LogWriter writer;
     private final ReplicaRows store;
     private final ReleaseSender releases;
+    private final AttendanceBook attendance;
     private final IntPredicate isElsewhere;
     private final long backlogBytes;
     private final Runnable onProposed;
@@ -79,11 +80,13 @@ final class Leading implements Leadership, TentativeBatches, Rows {
             LeaderState leader,
             InheritedBatches inherited,
             ReleaseSender releases,
+            AttendanceBook attendance,
             IntPredicate isElsewhere,
             Runnable onProposed) {
         this.isElsewhere = isElsewhere;
         this.inherited = inherited;
         this.releases = releases;
+        this.attendance = attendance;
         this.scope = source.scope();
         this.leader = leader;
         this.writer = source.writer();
@@ -274,9 +277,12 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         return isHeld || !successors.isEmpty();
     }
 
+    /** One that is absent counts too. Among three it has left by then, but among six it keeps its vote for as long as it is dead. */
     private boolean hasDeclined(Successor successor) {
         FollowerProgress follower = leader.follower(successor.member);
-        return follower == null || follower.syncedIndex() > successor.index;
+        return follower == null
+                || follower.syncedIndex() > successor.index
+                || follower.silentTicks() >= MembershipChanger.ABSENCE_TICKS;
     }
 
     @Override
@@ -284,6 +290,11 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         requirePlain();
         batch.write(UNUSED_KEY, null, false);
         append(null, 0, then);
+    }
+
+    @Override
+    public Optional<Attendance> attendance() {
+        return attendance.take(leader, lastIndex());
     }
 
     /** Commits an empty batch. Every write to a log records its commit index, so a majority's disks then show the change. */

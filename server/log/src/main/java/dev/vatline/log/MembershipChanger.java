@@ -27,7 +27,7 @@ final class MembershipChanger {
     private static final int WARMING_TICKS = 100;
 
     /** A member that has been silent for this long is absent. */
-    private static final int ABSENCE_TICKS = 30;
+    static final int ABSENCE_TICKS = 30;
 
     /** A voter whose process is only paused has this long. It has lost nothing, and without its vote a loss needs an operator. */
     private static final int PAUSE_TICKS = 150;
@@ -161,27 +161,43 @@ final class MembershipChanger {
     }
 
     private Comparator<FollowerProgress> fittestFirst() {
-        return Comparator.comparing(
-                        (FollowerProgress voter) -> voter.readiness().fitness())
+        return Comparator.comparing(this::standing)
                 .thenComparingInt(voter -> isKeepingUp(voter)
                         ? desired.rankOf(voter.member())
                         : desired.succession().size())
                 .thenComparingLong(voter -> -voter.syncedIndex());
     }
 
-    /** Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. */
+    /** In a spread group, the succession counts for more than steadiness, since any other would only have to pass the lead on. */
+    private Fitness standing(FollowerProgress voter) {
+        Fitness fitness = voter.readiness().fitness();
+        return fitness == Fitness.STEADY && !desired.succession().isEmpty() ? Fitness.USUAL : fitness;
+    }
+
+    /**
+     * Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. Nor are later stalls, for a
+     * leader in another region that keeps up.
+     */
     private Fitness fitnessApartFromTakeover() {
         Fitness fitness = desired.fitness();
-        boolean isExcused = beganSteady && scope.nowNanos() - beganNanos < TAKEOVER_NANOS;
+        boolean isExcused =
+                beganSteady && (scope.nowNanos() - beganNanos < TAKEOVER_NANOS || (isAbroad() && !desired.isBehind()));
         return fitness == Fitness.USUAL && isExcused ? Fitness.STEADY : fitness;
     }
 
-    /** Whether this leader's machine or disk is slow, and a voter's is not. Leading from another region would cost more than stalls do. */
+    private boolean isAbroad() {
+        return desired.preferredLeader() != Replica.NOBODY && desired.areApart(self, desired.preferredLeader());
+    }
+
+    /**
+     * Whether this leader's machine or disk is slow, and a voter's is not. Leading from another region costs more than stalls do, but
+     * less than a backlog that grows. One that is led from there already is not passed on.
+     */
     private boolean wouldRelieve(FollowerProgress voter) {
         Fitness fitness = voter.readiness().fitness();
         return (desired.fitness() == Fitness.SLOW
                         && fitness == Fitness.STEADY
-                        && !desired.areApart(self, voter.member()))
+                        && (!desired.areApart(self, voter.member()) || (desired.isBehind() && !isAbroad())))
                 || (leading.isOutrunningDisk()
                         && isFarSlower(syncMillis(), voter.readiness().syncMillis()));
     }

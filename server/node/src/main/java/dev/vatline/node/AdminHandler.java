@@ -245,8 +245,6 @@ record AdminHandler(
 
     private void overrideGate(AdminRequest.OverrideGate order, String who, Consumer<AdminReply> reply) {
         int group = order.group();
-        boolean isLossless =
-                order.consent().filter(consent -> !consent.acceptsDataLoss()).isPresent();
         NodeLoop shard = shards.of(group);
         long nowMillis = shards.first().loop.wallMillis();
         overrides.around(
@@ -259,7 +257,7 @@ record AdminHandler(
                         AuditEntry.STARTED),
                 then -> shard.loop.execute(() -> {
                     ReplicaHost host = shard.replicas.get(group);
-                    then.accept(host != null && host.overrideGate(order.present(), isLossless));
+                    then.accept(host != null && host.overrideGate(order.present()));
                 }),
                 isDone -> reply.accept(
                         isDone

@@ -3,6 +3,7 @@ package dev.vatline.node;
 import dev.vatline.kernel.BusyShare;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
+import dev.vatline.node.load.Backlogs;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
@@ -38,13 +39,13 @@ final class LoadMonitor {
     private volatile boolean isRoomy;
 
     /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
-    LoadMonitor(NodeEnvironment machine, Shards shards, boolean isOn) {
+    LoadMonitor(NodeEnvironment machine, Shards shards, Backlogs backlogs, boolean isOn) {
         this.shards = shards;
         this.isOn = isOn;
         control = machine.control();
         storage = machine.storage();
         disk = DiskReport.measure(storage);
-        probe = new SpeedProbe(control, machine.cpu());
+        probe = new SpeedProbe(control, machine.cpu(), backlogs);
         // Only one set of loops has kernels to balance, unless a region has been lost.
         history = new LoadHistory(machine.loops().size() / machine.loopSets());
     }

@@ -26,6 +26,7 @@ import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.HeapBudget;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.Backlogs;
 import dev.vatline.node.load.DiskReport;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
@@ -98,6 +99,7 @@ public final class Node implements Acceptor {
     private final ClientAcceptor clients;
     private final ClusterTime time;
     private final ClockComparison clocks;
+    private final Backlogs backlogs;
 
     /** Set by the {@link CycleCollector}. */
     volatile Optional<String> skippedSearch = Optional.empty();
@@ -123,9 +125,10 @@ public final class Node implements Acceptor {
                 this::takeFromControl);
         pasts = new KernelPasts(
                 firstLoop, machine.storage(), self.map().kernels().size());
+        backlogs = new Backlogs(firstLoop);
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
 
-        var groups = new GroupLoops(self::map, machine.loops().size(), machine.loopSets());
+        var groups = new GroupLoops(self::map, self::id, machine.loops().size(), machine.loopSets());
         shards = new Shards(
                 IntStream.range(0, machine.loops().size())
                         .mapToObj(number -> new NodeLoop(
@@ -141,7 +144,7 @@ public final class Node implements Acceptor {
                         .toList(),
                 groups);
 
-        load = new LoadMonitor(machine, shards, tuning.balances());
+        load = new LoadMonitor(machine, shards, backlogs, tuning.balances());
         self.setCallersRequest(change -> administer(new AdminRequest.Amend(change), _ -> {}));
         self.setDefaultQuota(kernel -> load.defaultQuotaBytes(self.map().kernel(kernel)));
         PeerRouter peers = shards.first().peers;
@@ -516,7 +519,7 @@ public final class Node implements Acceptor {
 
         @Override
         public void discard(int group) {
-            NodeLoop owner = shards.of(group);
+            NodeLoop owner = shards.all().get(shards.groups().fix(group));
             owner.loop.execute(() -> owner.replicas.discard(group));
         }
 
@@ -576,6 +579,11 @@ public final class Node implements Acceptor {
         @Override
         public Fitness fitness() {
             return load.fitness();
+        }
+
+        @Override
+        public Backlogs backlogs() {
+            return backlogs;
         }
 
         @Override

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Everything outside itself that a node touches, real or simulated.
  *
  * @param loops connections must be accepted on the first
- * @param loopSets how many equal {@linkplain GroupLoops sets} the loops form
+ * @param loopSets how many equal {@linkplain GroupLoops sets} the loops form, beside any spare one
  * @param control a loop that runs no kernel, for the control path
  * @param logTuning for a replica that is opened while each kernel has so many
  * @param seed must differ at each start

@@ -142,6 +142,9 @@ final class NodeLoop implements PeerRouter.Listener {
                         Replica replica = Replica.open(identity, loop, machine.storage(), transport, host, logTuning);
                         // Replacing a dead keeper takes a commit of the map.
                         replica.wishes().setMayCommitInOneRegion(group == ClusterMetadata.KEEPERS);
+                        replica.wishes()
+                                .setTakesAttendance(
+                                        () -> group == ClusterMetadata.KEEPERS && self.clusterVersion() >= Versions.V6);
                         replica.wishes().setSyncGapNanos(options.syncGapMillis() * 1_000_000);
                         return replica;
                     },

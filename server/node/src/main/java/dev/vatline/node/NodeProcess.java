@@ -8,6 +8,7 @@ import dev.vatline.node.fatal.LastResort;
 import dev.vatline.node.load.Cpu;
 import dev.vatline.node.metadata.ClusterId;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.migration.FolderCheck;
 import dev.vatline.node.replica.KernelOpener;
@@ -63,7 +64,7 @@ public final class NodeProcess implements AutoCloseable {
         this.certificates = certificates;
         Network network = new NettyNetwork(certificates.tls, injection(config), handshakes);
         int loopSets = config.separatesFollowers() ? Placement.SPREAD_REGIONS : 1;
-        for (int number = 0; number < loopSets * config.threads(); number++) {
+        for (int number = 0; number < GroupLoops.count(loopSets, config.threads()); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         // Any other cluster may be given three while this process runs.

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes threads give way to the others when cores are short, for the rest of their lives. Java's own priorities do nothing on
- * Linux, and this does nothing elsewhere. journal/thirty-machines.md has what it gains.
+ * Linux, and this does nothing elsewhere. journal/measurements/thirty-machines.md has what it gains.
  */
 public final class LowPriority {
     private static final Logger LOG = LoggerFactory.getLogger(LowPriority.class);

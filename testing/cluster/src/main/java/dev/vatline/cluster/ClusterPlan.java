@@ -92,10 +92,15 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** Has spread kernels run ahead. It replaces any other {@link #settings}. */
+    /** Has spread kernels run ahead. See {@link #tune}. */
     public ClusterPlan runningAhead(boolean isOn) {
         require(spread || !isOn, "only kernels that are spread can run ahead");
-        return isOn ? settings("[tuning]\nrun_ahead = true\n") : this;
+        return isOn ? tune("run_ahead = true") : this;
+    }
+
+    /** Adds a line to the table {@code [tuning]}, which must be the last of any {@link #settings}. */
+    public ClusterPlan tune(String line) {
+        return settings((settings.isEmpty() ? "[tuning]\n" : settings) + line + "\n");
     }
 
     public ClusterPlan kernelsPerNode(int count) {

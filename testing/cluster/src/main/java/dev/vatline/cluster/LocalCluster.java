@@ -51,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
     private volatile List<LocalNode> nodes;
     private @Nullable Inspector inspector;
     // VATLINE_KEEP leaves a temporary cluster's logs and data for study. Off, since every run would leave a folder
-    // behind. Turn it on to trace a failure. Its gain was not measured. See journal/switches.md.
+    // behind. Turn it on to trace a failure. Its gain was not measured. See journal/design/switches.md.
     private boolean keepFiles = System.getenv("VATLINE_KEEP") != null;
     private boolean closed;
 

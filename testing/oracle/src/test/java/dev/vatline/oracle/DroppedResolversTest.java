@@ -28,7 +28,7 @@ class DroppedResolversTest {
     }
 
     @Test
-    void itMayHaveRunIfTheResolverWasHeldAfterTheRestore() {
+    void theCallMayHaveRunIfTheResolverWasHeldAfterTheRestore() {
         assertThat(allowed(made(110))).containsExactly(Certainty.UNKNOWN);
         assertThat(allowed(made(10), at(20, sent("gift", BOB, RESOLVER)), at(110, got("gift", BOB, RESOLVER))))
                 .containsExactly(Certainty.UNKNOWN);

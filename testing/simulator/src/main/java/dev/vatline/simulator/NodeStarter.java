@@ -4,6 +4,7 @@ import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Node;
 import dev.vatline.node.NodeEnvironment;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.GroupLoops;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.warm.Warmer;
@@ -82,7 +83,7 @@ final class NodeStarter {
     Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
         process.on(host.processor());
         List<Loop> loops = Stream.generate(process::newLoop)
-                .limit((long) plan.loopSets * plan.kernelsPerNode)
+                .limit(GroupLoops.count(plan.loopSets, plan.kernelsPerNode))
                 .toList();
         NodeEnvironment machine = new NodeEnvironment(
                 loops,

@@ -100,6 +100,11 @@ public final class SimulatedNode {
         });
     }
 
+    /** When its latest process started, by {@link World#nowNanos}. */
+    public long startedNanos() {
+        return process.startedNanos();
+    }
+
     /** Starts a new process on the same disk, unless one is running. */
     public void restart() {
         if (!isUp()) {

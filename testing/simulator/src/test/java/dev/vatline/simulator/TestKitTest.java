@@ -14,7 +14,7 @@ import java.time.Instant;
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 
-/** The world as a user's tests meet it. These are the examples of docs/testing.md. */
+/** The world as a user's tests meet it. These are the examples of docs/develop/testing.md. */
 class TestKitTest {
     private final World world = World.plan().start();
     private final Client client = world.client("east");

@@ -29,7 +29,7 @@ final class Cadence {
     /** A client counts as near. Callers that are near and wait for each answer would lose far more than a longer batch saves. */
     private static final int ROUND_TRIP_PARTS = 8;
 
-    /** A smaller share saves processor time, but lengthens every hop. See journal/stretched-batches.md. */
+    /** A smaller share saves processor time, but lengthens every hop. See journal/design/stretched-batches.md. */
     private static final double MOST_BUSY_SHARE = 0.7;
 
     /** The loop's time is averaged over about this many batches, so that one burst delays no seal. */

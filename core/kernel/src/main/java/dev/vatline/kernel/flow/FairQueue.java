@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * after its next piece of work goes first. So busy flows get equal shares, and a small piece never waits for a round of large
  * ones.
  *
- * <p>A piece's cost is known only afterwards. A flow is <em>heavy</em> if a recent one cost a quantum or more, and is expected to do
- * that again. The caller can have heavy flows wait while the others go on. A light flow is expected to cost its average.
+ * <p>A piece's cost is known only afterwards. A flow is <em>heavy</em> if a recent one was a quantum or more in size, and is expected to do
+ * that again. Time goes only by its average, since any flow is slow while the process is interrupted. The caller can have heavy flows wait
+ * while the others go on.
  *
- * <p>Among hundreds of flows, an equal share of the processor is less than a few small calls need. So a flow that often runs out
- * of work is let off a little of its charges. See journal/light-among-many.md.
+ * <p>Among hundreds of flows, an equal share of the processor is less than a few small calls need. So an eighth of the processor is
+ * set aside to let light flows off their charges, and those with the smallest pieces have first call on it. Every busy flow keeps an
+ * equal share of the rest. See journal/design/light-among-many.md.
  */
 public final class FairQueue<F extends FairQueue.Flow> {
     public static final long NONE = -1;
@@ -29,19 +31,19 @@ public final class FairQueue<F extends FairQueue.Flow> {
     /** Past this many, idle flows are forgotten with what they owe. */
     private static final int REMEMBERED_FLOWS = 4096;
 
-    /** A heavy flow's expected cost halves this often while its pieces are smaller than that. It does not fall while the flow is idle. */
+    /** A heavy flow's expected size halves this often while its pieces are smaller than that. It does not fall while the flow is idle. */
     private static final long HALVING_MILLIS = 1_000;
 
     /** The level rises by at least this fraction of each flow's share, so that a stream of new flows starves no other. */
     private static final int SLOWEST_RISE = 4;
 
-    /** A flow that wakes can be let off one part in this many of all work since it last did. A backlog earns nothing. */
+    /** All flows together are let off at most one part in this many of all work. */
     private static final int FREE_PARTS = 8;
 
-    /** It can save that up, to pay for a slice that a pause of the process has made long. */
-    private static final int MOST_FREE_QUANTA = 2;
+    /** A flow must leave this many of its own pieces for flows with smaller ones. As many quanta can be saved up. */
+    private static final int RESERVED_PIECES = 32;
 
-    /** A light flow's average is over about this many pieces. */
+    /** An average is over about this many pieces. */
     private static final int AVERAGED_PIECES = 4;
 
     /** One flow's account. Charges are points on one scale, on which {@link #level} only rises. */
@@ -49,9 +51,9 @@ public final class FairQueue<F extends FairQueue.Flow> {
         public final long id;
         private long charged;
         private long expected;
+        private long expectedSize;
+        private long averageTime;
         private long expectedMillis;
-        private long wokenAt;
-        private long free;
         private long lastNanos;
         private long arrival;
         private boolean isNew = true;
@@ -88,8 +90,8 @@ public final class FairQueue<F extends FairQueue.Flow> {
     /** A flow that wakes is charged at least this, so it cannot save up while idle. It still goes ahead of the flows that wait. */
     private long level;
 
-    /** The cost of all work on the processor. */
-    private long worked;
+    /** What flows can still be let off. */
+    private long free;
 
     private long arrivals;
     private long nowMillis;
@@ -97,6 +99,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
     public FairQueue(long quantum, LongFunction<F> opener) {
         this.opener = opener;
         this.quantum = quantum;
+        free = RESERVED_PIECES * quantum;
     }
 
     public void setTime(long millis) {
@@ -126,8 +129,6 @@ public final class FairQueue<F extends FairQueue.Flow> {
         Flow flow = woken;
         if (!flow.isActive) {
             flow.isActive = true;
-            flow.free = Math.min(flow.free + (worked - flow.wokenAt) / FREE_PARTS, MOST_FREE_QUANTA * quantum);
-            flow.wokenAt = worked;
             letOff(flow);
             flow.charged = Math.max(flow.charged, level);
             enqueue(woken);
@@ -152,8 +153,9 @@ public final class FairQueue<F extends FairQueue.Flow> {
         return serving == null ? NONE : serving.id;
     }
 
-    /** Charges the flow that was taken. */
+    /** Charges the flow that was taken, in full. */
     public void served(long cost, boolean hasMore) {
+        free = 0;
         charge(cost, cost, hasMore);
     }
 
@@ -168,18 +170,20 @@ public final class FairQueue<F extends FairQueue.Flow> {
         long nanos = Math.max(sureNanos, Math.clamp(elapsedNanos, Costs.LEAST_SLICE_NANOS, quantum));
         long cost = Costs.nanos(nanos, handledBytes);
         long weight = Costs.weight(sureNanos, handledBytes);
-        worked += cost;
-        charge(cost, weight, hasMore);
+        free = Math.min(free + cost / FREE_PARTS, RESERVED_PIECES * quantum);
+        long time = Math.min(Costs.weight(sureNanos, 0), MOST_QUANTA * quantum);
+        flow.averageTime += (time - flow.averageTime) / AVERAGED_PIECES;
+        charge(cost, Costs.weight(0, handledBytes), hasMore);
         return weight >= quantum ? cost : 0;
     }
 
     private void letOff(Flow flow) {
-        long used = Math.clamp(flow.charged - level, 0, flow.free);
+        long used = Math.max(0, Math.min(flow.charged - level, free - RESERVED_PIECES * flow.expected));
         flow.charged -= used;
-        flow.free -= used;
+        free -= used;
     }
 
-    private void charge(long cost, long weight, boolean hasMore) {
+    private void charge(long cost, long size, boolean hasMore) {
         F served = serving();
         Flow flow = served;
         serving = null;
@@ -188,25 +192,24 @@ public final class FairQueue<F extends FairQueue.Flow> {
         long leastRise = Math.ceilDiv(counted, SLOWEST_RISE * (waiting + 1));
         level = Math.max(level + leastRise, flow.charged + Math.min(0, flow.expected - quantum));
         flow.charged += counted;
-        expect(flow, Math.min(weight, MOST_QUANTA * quantum));
+        expectSize(flow, Math.min(size, MOST_QUANTA * quantum));
+        flow.expected = Math.max(flow.expectedSize, flow.averageTime);
         flow.isActive = hasMore;
         if (hasMore) {
-            if (flow.expected < quantum) {
-                letOff(flow);
-            }
+            letOff(flow);
             enqueue(served);
         }
     }
 
-    private void expect(Flow flow, long weight) {
-        if (!flow.isNew && Math.max(weight, flow.expected) < quantum) {
-            flow.expected += (weight - flow.expected) / AVERAGED_PIECES;
-        } else if (flow.isNew || weight >= flow.expected) {
+    private void expectSize(Flow flow, long size) {
+        if (!flow.isNew && Math.max(size, flow.expectedSize) < quantum) {
+            flow.expectedSize += (size - flow.expectedSize) / AVERAGED_PIECES;
+        } else if (flow.isNew || size >= flow.expectedSize) {
             flow.isNew = false;
-            flow.expected = weight;
+            flow.expectedSize = size;
             flow.expectedMillis = nowMillis;
         } else if (nowMillis - flow.expectedMillis >= HALVING_MILLIS) {
-            flow.expected = Math.max(weight, flow.expected / 2);
+            flow.expectedSize = Math.max(size, flow.expectedSize / 2);
             flow.expectedMillis = nowMillis;
         }
     }

@@ -13,7 +13,7 @@ import java.util.Arrays;
 
 /**
  * Keeps from a {@link GraphScan} the rows that can be part of no cycle: those of vats that hold no reference, tables that have never
- * mentioned one, and the directory. See journal/searching-many-vats.md.
+ * mentioned one, and the directory. See journal/design/searching-many-vats.md.
  *
  * <p>A missing row can only hide a cycle. An object is alive if the search has no count for it, or cannot explain all of its count, or
  * all that mentions it.

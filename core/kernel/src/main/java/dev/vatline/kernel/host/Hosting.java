@@ -81,6 +81,7 @@ public final class Hosting {
     private final Vats vats;
     private final ObjectStore heap;
     private final Turns turns;
+    private final Surroundings surroundings;
 
     /** The audit copies that the host has been given since none waited, and where the last one ends in its inbox. */
     private int givenCopies;
@@ -90,13 +91,14 @@ public final class Hosting {
 
     public Hosting(Store store, Settings settings, RunQueue agenda, Alarms alarms, Programs programs) {
         self = store.kernel();
-        Surroundings surroundings = programs.surroundings();
+        surroundings = programs.surroundings();
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
         protocol.sending.needsCaller = surroundings::needsCaller;
         protocol.connections.isStopped = moves::isStopped;
         protocol.connections.isAwaited = moves::isAwaited;
+        protocol.kinSweep.isMoving = vat -> moves.leaving.has(vat) || moves.arriving.has(vat);
         meters = new VatMeters(store, vats, agenda);
         heap = new ObjectStore(store, settings, moves, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
@@ -208,6 +210,15 @@ public final class Hosting {
                 givenCopies = waitingCopies() + 1;
                 copiesEnd = vats.edit(Names.systemVat(self)).inbox.tail();
             }
+        }
+    }
+
+    /** Follows the rows' change from version 5 to 6. */
+    public void finishRaise() {
+        Value request = surroundings.requestToFinishRaise();
+        if (request != null) {
+            protocol.kinSweep.beginRaise();
+            vats.tellHost(request);
         }
     }
 

@@ -144,6 +144,9 @@ public record Scheduler(
 
     /** Takes one step, or returns why it cannot. */
     private Wait step(Vat vat) {
+        if (protocol.kinSweep.catchUp(vat.id)) {
+            return Wait.NONE;
+        }
         if (vat.isEnding) {
             return ending.step(vat) ? Wait.NONE : Wait.MAIL;
         }

@@ -8,6 +8,7 @@ import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.store.Invariant;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Space;
@@ -75,6 +76,10 @@ public final class Gate {
         long lowestParked;
 
         void write(Encoder out) {
+            if (parked < 0 || parked > received) {
+                // Its sender could be told that a parked frame has passed.
+                throw Invariant.broken("a gate has " + parked + " frames parked, of " + received);
+            }
             out.number(received).number(parked);
         }
 

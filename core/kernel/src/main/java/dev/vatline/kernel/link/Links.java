@@ -178,7 +178,7 @@ public final class Links {
         Link link = link(peer);
         link.seal(encoder, nowMillis);
         link.abandon();
-        marks.put(peer, 0, link.outbox.marks());
+        saveMarks(link);
         waiting.remove(link);
         touched.remove(link);
         backlogged.remove(link);
@@ -197,7 +197,7 @@ public final class Links {
         }
         List<Envelope> frames = outbox.discardOldest(self);
         store.noteBytes(frames.stream().mapToLong(Envelope::roughCost).sum());
-        marks.put(peer, 0, outbox.marks());
+        saveMarks(link(peer));
         agenda.add(RunQueue.Kind.ABANDONED_LINK, peer);
         return frames;
     }
@@ -392,9 +392,7 @@ public final class Links {
         }
         for (Link link : touched) {
             link.seal(encoder, nowMillis);
-            if (!link.outbox.marks().equals(storedMarks(link.peer))) {
-                marks.put(link.peer, 0, link.outbox.marks());
-            }
+            saveMarks(link);
             link.transmit(nowMillis, gapMillis, outputs);
             if (link.isBacklogged(nowMillis)) {
                 backlogged.add(link);
@@ -511,6 +509,15 @@ public final class Links {
             links.put(peer, link);
         }
         return link;
+    }
+
+    private void saveMarks(Link link) {
+        Outbox.Marks stored = storedMarks(link.peer);
+        Outbox.Marks now = link.outbox.marks();
+        if (!now.equals(stored)) {
+            now.checkAfter(stored);
+            marks.put(link.peer, 0, now);
+        }
     }
 
     private Outbox.Marks storedMarks(int peer) {

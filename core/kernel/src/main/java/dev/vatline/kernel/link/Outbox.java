@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.store.Invariant;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
@@ -30,6 +31,16 @@ final class Outbox {
             List<Fork> forks,
             long passedStamp) {
         static final Marks START = new Marks(0, 0, 0, 0, 0, List.of(), Fork.NONE);
+
+        /** A mark that went back would give a position to a second frame. One that went too far would drop a frame. */
+        void checkAfter(Marks earlier) {
+            if (sent < earlier.sent || acknowledged < earlier.acknowledged || passed < earlier.passed) {
+                throw Invariant.broken("a link has gone back from " + earlier + " to " + this);
+            }
+            if (passed > acknowledged || acknowledged > sent) {
+                throw Invariant.broken("a link is confirmed further than it has got: " + this);
+            }
+        }
 
         void write(Encoder out) {
             out.number(sent).number(acknowledged).number(passed).number(backlogBytes);

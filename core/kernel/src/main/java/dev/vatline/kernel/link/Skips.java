@@ -16,7 +16,7 @@ import java.util.TreeMap;
  * otherwise name a new frame and be satisfied by a lost one, or the other way round. A skipped position does not pass.
  *
  * <p>A link skips just before its next frame, so an idle one costs nothing. The skip is stored, sent and acknowledged as a
- * {@link Bundle} with no frames. See journal/skipping-lost-numbers.md.
+ * {@link Bundle} with no frames. See journal/design/skipping-lost-numbers.md.
  */
 final class Skips {
     /** At cluster version 5 a link skips this many after an override, and its sender keeps no row of that. */

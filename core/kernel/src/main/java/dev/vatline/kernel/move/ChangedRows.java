@@ -11,8 +11,10 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The tables' rows that have changed since the last flush, by the vat that is being copied. Each table is looked through once, however many vats move. */
 final class ChangedRows {
@@ -22,6 +24,8 @@ final class ChangedRows {
 
     /** The keys that do not lead to their vat. They are few. */
     private final Map<Space, List<Key>> ofAnyVat = new EnumMap<>(Space.class);
+
+    private @Nullable Map<Long, Long> vatsByChangedState;
 
     ChangedRows(Store store, MoveTables moves) {
         this.store = store;
@@ -67,6 +71,8 @@ final class ChangedRows {
             if (!moves.isBeingCopied(vat) || !hasState(vat, key.major())) {
                 return;
             }
+        } else if (space == Space.EXPORTS && vatsByChangedState().containsKey(key.major())) {
+            vat = Objects.requireNonNull(vatsByChangedState().get(key.major()));
         } else if (space == Space.EXPORTS || space == Space.FAILURES || space == Space.WAITERS) {
             ofAnyVat.computeIfAbsent(space, _ -> new ArrayList<>()).add(key);
             return;
@@ -74,6 +80,17 @@ final class ChangedRows {
         if (moves.isBeingCopied(vat)) {
             keys.computeIfAbsent(vat, _ -> new ArrayList<>()).add(key);
         }
+    }
+
+    /** Each vat that leaves deletes an export with its state, and no other move need look at that. */
+    private Map<Long, Long> vatsByChangedState() {
+        if (vatsByChangedState == null) {
+            vatsByChangedState = new HashMap<>();
+            for (Key key : store.tableOf(Space.STATES).changedKeys()) {
+                vatsByChangedState.put(key.minor(), key.major());
+            }
+        }
+        return vatsByChangedState;
     }
 
     /** Or had, at the last flush. */

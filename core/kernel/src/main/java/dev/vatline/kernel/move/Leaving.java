@@ -18,9 +18,7 @@ import dev.vatline.kernel.vat.VatThrottle;
 import dev.vatline.kernel.vat.Vats;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -43,9 +41,6 @@ public final class Leaving {
     private static final int WINDOW_PAGES = 64;
     private static final long OFFER_AGAIN_MILLIS = 200;
 
-    /** By the steady clock. A new leader starts these again. */
-    private record Times(long heardMillis, long offerMillis) {}
-
     private final Store store;
     private final RunQueue agenda;
     private final Vats vats;
@@ -55,11 +50,6 @@ public final class Leaving {
     private final RowShipping shipping;
     private final Protocol protocol;
     final IntPredicate isRetiring;
-    private final Map<Long, Times> times = new HashMap<>();
-
-    /** When the target of each move was first known to have all but the latest changes. */
-    private final Map<Long, Long> copiedMillis = new HashMap<>();
-
     private final List<VatMove> departures = new ArrayList<>();
     final RecentStops stops;
     long nowMillis;
@@ -114,14 +104,13 @@ public final class Leaving {
             compareTimes(move, signal);
         } else if (signal.step() == Step.REFUSED) {
             move.phase = Phase.WAITING;
-            times.put(move.vat, new Times(times(move).heardMillis, nowMillis + OFFER_AGAIN_MILLIS));
+            timed(move).offerMillis = nowMillis + OFFER_AGAIN_MILLIS;
         } else if (move.canBeGivenUp()) {
             move.phase = Phase.COPYING;
             move.confirmedBytes = Math.max(move.confirmedBytes, signal.number());
-            times.put(move.vat, new Times(nowMillis, nowMillis));
-            if (isCopied(move)) {
-                copiedMillis.putIfAbsent(move.vat, nowMillis);
-            }
+            move.heardMillis = nowMillis;
+            move.offerMillis = nowMillis;
+            noteIfCopied(move);
         }
     }
 
@@ -146,7 +135,7 @@ public final class Leaving {
             return nowMillis;
         }
         return switch (move.phase) {
-            case WAITING -> moves.arriving.has(move.vat) ? patienceMillis(move) : times(move).offerMillis;
+            case WAITING -> moves.arriving.has(move.vat) ? patienceMillis(move) : timed(move).offerMillis;
             case OFFERED -> patienceMillis(move);
             case COPYING -> isReadyToStop(move) ? nowMillis : Math.min(patienceMillis(move), lastStopMillis(move));
             case STOPPED -> nowMillis;
@@ -156,7 +145,7 @@ public final class Leaving {
     }
 
     private long patienceMillis(MoveOut move) {
-        return times(move).heardMillis + PATIENCE_MILLIS;
+        return timed(move).heardMillis + PATIENCE_MILLIS;
     }
 
     boolean wantsPage(MoveOut move) {
@@ -178,7 +167,7 @@ public final class Leaving {
     void advance(MoveOut peeked, ChangedRows changes, boolean mayStop) {
         if (peeked.phase == Phase.COPYING && peeked.confirmedBytes >= peeked.sentBytes) {
             // It may wait long for other moves' pages, and its target owes it nothing.
-            times.remove(peeked.vat);
+            peeked.heardMillis = MoveOut.UNKNOWN;
         }
         if (peeked.canBeGivenUp() && isRetiring.test(peeked.target)) {
             giveUp(edit(peeked), Errors.targetIsRetiring(peeked.target));
@@ -282,7 +271,8 @@ public final class Leaving {
     /** The target has just answered, and has all but the latest changes. */
     private boolean isReadyToStop(MoveOut move) {
         boolean hasTriedToCatchUp =
-                times(move).heardMillis - copiedMillis.getOrDefault(move.vat, nowMillis) >= CATCH_UP_MILLIS;
+                timed(move).heardMillis - (move.copiedMillis == MoveOut.UNKNOWN ? nowMillis : move.copiedMillis)
+                        >= CATCH_UP_MILLIS;
         return isCopied(move)
                 && (isWithinWindow(move) || hasTriedToCatchUp)
                 && protocol.seams.size() <= rows.mostSeams
@@ -291,9 +281,14 @@ public final class Leaving {
 
     /** When a move whose copy is whole is given up, if its vat has not been stopped. */
     private long lastStopMillis(MoveOut move) {
-        return isCopied(move)
-                ? copiedMillis.computeIfAbsent(move.vat, _ -> nowMillis) + PATIENCE_MILLIS
-                : Long.MAX_VALUE;
+        noteIfCopied(move);
+        return isCopied(move) ? move.copiedMillis + PATIENCE_MILLIS : Long.MAX_VALUE;
+    }
+
+    private void noteIfCopied(MoveOut move) {
+        if (move.copiedMillis == MoveOut.UNKNOWN && isCopied(move)) {
+            move.copiedMillis = nowMillis;
+        }
     }
 
     private static boolean isCopied(MoveOut move) {
@@ -338,12 +333,15 @@ public final class Leaving {
     private void finish(MoveOut move, Step step) {
         shipping.send(move, new MoveFrame.Signal(step, move.vat, move.id, store.kernel(), 0));
         moves.leaving.remove(move.vat);
-        times.remove(move.vat);
-        copiedMillis.remove(move.vat);
     }
 
-    private Times times(MoveOut move) {
-        return times.computeIfAbsent(move.vat, _ -> new Times(nowMillis, nowMillis));
+    /** Starts a move's times, if this leader has none. */
+    private MoveOut timed(MoveOut move) {
+        if (move.heardMillis == MoveOut.UNKNOWN) {
+            move.heardMillis = nowMillis;
+            move.offerMillis = nowMillis;
+        }
+        return move;
     }
 
     /** A move is a flow of its own, so that a link does not hold the vat's calls behind its rows. */

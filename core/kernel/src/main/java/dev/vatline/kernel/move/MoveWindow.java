@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * The vats that this leader has asked to have moved, and whose moves have not ended. A move takes a dozen commits in a row, so many
- * must share them. A vat counts by its size, since large ones would only slow each other. See journal/moving-many-vats.md.
+ * must share them. A vat counts by its size, since large ones would only slow each other. See journal/design/moving-many-vats.md.
  */
 public final class MoveWindow {
     private static final int SMALL_VATS = 1024;

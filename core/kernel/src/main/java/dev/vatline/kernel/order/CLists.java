@@ -190,6 +190,7 @@ public final class CLists {
 
     Entry adopt(long holder, Copy.OfObject copy) {
         Entry entry = entries.edit(holder, copy.name());
+        boolean isHeldWithoutKin = entry != null && entry.handle.kin == null;
         if (entry == null) {
             entry = add(holder, handles.open(new Handle(copy.name(), copy.home(), Fence.NONE, 0)));
             handles.restoreStranded(holder, entry);
@@ -197,7 +198,9 @@ public final class CLists {
             doubt(holder, copy.name());
         }
         handles.join(entry.handle, copy);
-        if (copy.kin() != null) {
+        if (copy.kin() != null && isHeldWithoutKin) {
+            kin.addOld(holder, entry, copy.kin());
+        } else if (copy.kin() != null) {
             kin.add(holder, entry, copy.kin());
         }
         return entry;

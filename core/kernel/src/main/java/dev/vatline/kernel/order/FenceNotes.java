@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
  * takes a round trip. So a batch has one <em>note</em> of them all, which is deleted then, and the entries' rows have no positions.
  *
  * <p>An entry is its row and its latest mark in the notes. Deleting a note loses only what {@link Handle#prune} may drop at any
- * time. See journal/fence-notes.md.
+ * time. See journal/design/fence-notes.md.
  */
 final class FenceNotes implements Table.Sidecar<Entry> {
     /** Past this age or this many marks in all, the oldest note goes, and the fences that still matter move into their rows. */

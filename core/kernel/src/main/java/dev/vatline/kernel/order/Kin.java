@@ -32,7 +32,7 @@ public final class Kin {
         /** Whether its vat has asked for a new reference while it held this one. */
         boolean isReplaced;
 
-        /** Whether calls have reached its object through a promise, and no call that names its {@link Sender} has followed them. */
+        /** Whether calls have gone to its object through a promise or before it had a kin, and no call that names its {@link Sender} has followed them. */
         boolean hasUnnamed;
 
         /** The same, of another member's object. */
@@ -107,6 +107,39 @@ public final class Kin {
                 takeFence(entry, last);
             }
             append(holder, entry, last);
+        }
+    }
+
+    /**
+     * The same, for an entry from before cluster version 6, which may have calls under way. Nothing says whether its holder's others
+     * are its renewals, so a break that it has already stays its own.
+     */
+    void addOld(long holder, Entry entry, LabelId label) {
+        entry.handle.kin = label;
+        if (Names.isPromise(holder) || Names.isSystemVat(holder)) {
+            return;
+        }
+        entry.member = new Member();
+        entry.member.hasOldBreak = breakOf(entry) != null;
+        entry.member.hasUnnamed = handles.unpassed(entry.handle).length > 0;
+        Entry last = lastOf(holder, label);
+        if (last == null) {
+            append(holder, entry, null);
+        } else if (!entry.member.hasOldBreak
+                && (memberOf(last).hasOldBreak || (breakOf(last) == null && !last.isUsable()))) {
+            followIfUsable(entry, last);
+            append(holder, entry, last);
+        } else {
+            followIfUsable(last, entry);
+            link(find(holder, memberOf(last).previous), entry);
+            link(entry, last);
+        }
+    }
+
+    private void followIfUsable(Entry later, Entry earlier) {
+        if (later.isUsable() && !handles.followsLoss(earlier)) {
+            takeFence(later, earlier);
+            memberOf(later).succeed(memberOf(earlier));
         }
     }
 

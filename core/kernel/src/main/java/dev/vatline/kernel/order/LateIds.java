@@ -14,7 +14,7 @@ import dev.vatline.wire.Value;
 
 /**
  * Names each call from cluster version 4 after the place where the raise found it, as it leaves that place. A later backup has either
- * the place or the id, so a restore gives the same one. See journal/ids-across-restores.md.
+ * the place or the id, so a restore gives the same one. See journal/design/ids-across-restores.md.
  *
  * @param space where the calls wait
  */

@@ -7,6 +7,7 @@ import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.Invariant;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.wire.Outcome;
@@ -132,6 +133,9 @@ final class Place {
     }
 
     void write(Encoder out) {
+        if (forwarder != null && value != null) {
+            throw Invariant.broken("a promise has been decided twice");
+        }
         lineage.write(out.flag(isHidden));
         held.write(out.number(count));
         watchers.write(out, Watcher::write);

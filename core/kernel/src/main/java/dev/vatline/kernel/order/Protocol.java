@@ -26,6 +26,7 @@ public final class Protocol {
     public final Exports exports;
     final Handles handles;
     public final CLists clists;
+    public final KinSweep kinSweep;
     final LateCharges lateCharges;
     public final Transit transit;
     final Packing packing;
@@ -76,7 +77,9 @@ public final class Protocol {
         handles = new Handles(store, links, abandonments, aliases, homes, exports);
         clists = new CLists(store, links, handles);
         lateCharges = new LateCharges(store, settings.caps(), links);
-        transit = new Transit(store, settings.caps(), handles, lateCharges);
+        OldKin oldKin = new OldKin(store);
+        kinSweep = new KinSweep(store, oldKin, clists, homes, abandonments);
+        transit = new Transit(store, settings.caps(), handles, oldKin, lateCharges);
         unseen = new UnseenResults(links, handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         pruning = new Pruning(store, links, homes, clists, abandonments);
@@ -85,7 +88,18 @@ public final class Protocol {
         spareWatches = new SpareWatches(store, alarms, links, clists);
         adoption = new Adoption(store.kernel(), handles, clists, transit, shortening, loops, spareWatches);
         retirement = new Retirement(
-                store, agenda, links, abandonments, homes, handles, clists, shortening, loops, unseen, spareWatches);
+                store,
+                agenda,
+                links,
+                abandonments,
+                homes,
+                handles,
+                clists,
+                shortening,
+                loops,
+                unseen,
+                spareWatches,
+                kinSweep);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(
                 store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, traced, failures);

@@ -53,6 +53,7 @@ public final class Retirement {
     private final Loops loops;
     private final UnseenResults unseen;
     private final SpareWatches spareWatches;
+    private final KinSweep kinSweep;
     private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
@@ -69,7 +70,8 @@ public final class Retirement {
             Shortening shortening,
             Loops loops,
             UnseenResults unseen,
-            SpareWatches spareWatches) {
+            SpareWatches spareWatches,
+            KinSweep kinSweep) {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
@@ -82,6 +84,7 @@ public final class Retirement {
         this.loops = loops;
         this.unseen = unseen;
         this.spareWatches = spareWatches;
+        this.kinSweep = kinSweep;
         spans = store.table(Space.LINGERING_SPANS, Span::write, Span::read);
         lingerers = new Queues<>(store.table(
                 Space.LINGERING,
@@ -143,6 +146,7 @@ public final class Retirement {
             handles.bringAlong(vat, entry.handle);
             spareWatches.note(vat, entry);
         }
+        kinSweep.beforeCopy(vat, name, entry);
         clists.putCopy(vat, name, entry);
         if (entry != null && entry.mentions == 0) {
             kept.put(vat, name, true);

@@ -210,6 +210,7 @@ public final class Survey extends Tally {
                 }
             });
         }
+        Space.OLD_KIN.forEach(rows, (key, _) -> kindred(key.major()));
         Space.UNDONE_CALLS.forEach(rows, (key, _) -> {
             if (key.minor() == FailureList.KEPT) {
                 undecidedCalls.put(key.major(), id);
@@ -423,7 +424,17 @@ public final class Survey extends Tally {
             hinted(handle.name, handle.home);
             resolvers.held(handle);
         }
+        if (handle.kin != null) {
+            kindred(handle.name);
+        }
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
+    }
+
+    /** A holder sends a close for such an object by the way of its {@link Kin}, where only the object's maker may be known. */
+    private void kindred(long object) {
+        if (abandoned.contains(Names.maker(object))) {
+            hinted(object, Names.maker(object));
+        }
     }
 
     /** Notes a home that a handle may yet be turned to. */
@@ -458,7 +469,10 @@ public final class Survey extends Tally {
                 resolvers.held(new Handle(target, kernel, envelope.after(), 0));
             }
             case Frame.Watch watch -> change(watch.target(), watch.holds() ? 1 : 0, envelope);
-            case Frame.Close close -> change(close.target(), close.drops() ? -1 : 0, envelope);
+            case Frame.Close close -> {
+                change(close.target(), close.drops() ? -1 : 0, envelope);
+                hinted(close.target(), kernel);
+            }
             case Frame.Resolved resolved -> arriving(resolved.answer().copies());
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -151,11 +152,20 @@ public sealed class Tally permits Survey {
                         "has handles that weigh " + excessWeight(name) + " more than its count"));
         tickets.forEach(
                 (ticket, excess) -> expect(excess == 0, ticket, "has " + excess + " more users than ticket rows"));
-        mentions.forEach((key, excess) -> expect(
-                excess == 0,
-                key.minor(),
-                "is mentioned " + excess + " more times than " + Names.show(key.major()) + " has counted"));
+        problems.addAll(wrongMentions(_ -> true));
         return problems;
+    }
+
+    /** The entries that have miscounted their holder's mentions of them. That needs no other kernel's rows, and no rest. */
+    public List<String> wrongMentions(LongPredicate isJudged) {
+        return mentions.entrySet().stream()
+                .filter(sum -> sum.getValue() != 0 && isJudged.test(sum.getKey().major()))
+                .map(sum -> "%s is mentioned %d more times than %s has counted"
+                        .formatted(
+                                Names.show(sum.getKey().minor()),
+                                sum.getValue(),
+                                Names.show(sum.getKey().major())))
+                .toList();
     }
 
     /** By how much a name's handles outweigh its count. */

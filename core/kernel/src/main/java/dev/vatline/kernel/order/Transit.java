@@ -26,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class Transit {
     private final Store store;
     private final Handles handles;
+    private final OldKin oldKin;
     private final LateCharges lateCharges;
     private final Table<Ticket> tickets;
     final AnswerBudgets rooms;
 
-    Transit(Store store, Caps caps, Handles handles, LateCharges lateCharges) {
+    Transit(Store store, Caps caps, Handles handles, OldKin oldKin, LateCharges lateCharges) {
+        this.oldKin = oldKin;
         this.lateCharges = lateCharges;
         this.store = store;
         this.handles = handles;
@@ -197,9 +199,10 @@ public final class Transit {
         return steered(withAnswers(copies, true));
     }
 
-    /** No copy leaves a kernel, or enters a c-list, by a lost way if a survey has found another. */
+    /** No copy leaves a kernel, or enters a c-list, by a lost way if a survey has found another, or without its kin. */
     List<Copy> steered(List<Copy> copies) {
-        return handles.steersCopies() ? copies.stream().map(handles::steered).toList() : copies;
+        return oldKin.label(
+                handles.steersCopies() ? copies.stream().map(handles::steered).toList() : copies);
     }
 
     private List<Copy> withAnswers(List<Copy> copies, boolean watchesAgain) {
@@ -224,7 +227,8 @@ public final class Transit {
 
     /** Moves a chain into its next frame. Each unresolved promise is watched for the next kernel instead of this one. */
     Steps move(Steps steps, Carrier carrier) {
-        if (!(steps.hasTickets() || handles.steersCopies()) || carrier.kernel() == store.kernel()) {
+        if (!(steps.hasTickets() || handles.steersCopies() || oldKin.changes(steps))
+                || carrier.kernel() == store.kernel()) {
             return steps;
         }
         List<Parcel> moved = new ArrayList<>();

@@ -6,7 +6,7 @@ import dev.vatline.base.Versions;
 
 /**
  * What must happen at a later time. Alarms ring in the order of their deadlines, but for those of the <em>crowd</em>: the
- * {@linkplain TimerLines lines} whose timers were set for a time that already had very many. All others pass those. See journal/crowds.md.
+ * {@linkplain TimerLines lines} whose timers were set for a time that already had very many. All others pass those. See journal/design/crowds.md.
  */
 public final class Alarms {
     /** What an alarm is for. Stored by position, so new kinds go at the end. */

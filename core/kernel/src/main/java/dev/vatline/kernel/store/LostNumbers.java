@@ -5,7 +5,7 @@ import dev.vatline.base.Names;
 /**
  * How far a kernel skips to pass the serial numbers and link positions of commits that its rows may lack. Nobody may know what
  * those commits used, so it goes by the age of the rows. A later start from the same rows therefore also passes an earlier one.
- * See journal/skipping-lost-numbers.md.
+ * See journal/design/skipping-lost-numbers.md.
  */
 public final class LostNumbers {
     /** A million serial numbers a second. */

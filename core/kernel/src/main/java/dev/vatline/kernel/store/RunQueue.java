@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.flow.Costs;
@@ -46,7 +48,15 @@ public final class RunQueue {
     }
 
     /** One piece of work. */
-    public record Task(Kind kind, long subject) {}
+    public record Task(Kind kind, long subject) {
+        void write(Encoder out) {
+            out.choice(kind).name(subject);
+        }
+
+        public static Task read(Decoder in) {
+            return new Task(in.choice(Kind.values()), in.name());
+        }
+    }
 
     /** One flow's tasks: those that have rows, and then those that have come since the last seal. */
     public static final class Lane extends FairQueue.Flow {
@@ -94,10 +104,7 @@ public final class RunQueue {
 
     public RunQueue(Store store) {
         this.store = store;
-        stored = store.table(
-                Space.AGENDA,
-                (task, out) -> out.choice(task.kind).name(task.subject),
-                in -> new Task(in.choice(Kind.values()), in.name()));
+        stored = store.table(Space.AGENDA, Task::write, Task::read);
         findStored();
     }
 

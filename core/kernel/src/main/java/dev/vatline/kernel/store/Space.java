@@ -3,6 +3,7 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Rows;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -176,7 +177,13 @@ public enum Space {
     /** (vat, first half of a label): its entry of that kin that was called last. From version 6 on. */
     KIN(87),
     /** (number, this kernel): the fences that one batch's sends left, which their entries' rows lack. From version 6 on. */
-    FENCE_NOTES(88);
+    FENCE_NOTES(88),
+    /** (object, 0): the kin of one that was made before version 6. From that version on. */
+    OLD_KIN(89),
+    /** (0, 0) until the raise to version 6 is over, and (1, 0): the next entry to look at for such objects. */
+    KIN_SWEEP(90),
+    /** (vat, object): an entry that came with a moving vat, and has yet to join its kin. From version 6 on. */
+    ARRIVED_KIN(91);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;
@@ -205,12 +212,17 @@ public enum Space {
 
     /** Reads a whole space at once, for a check of a small cluster. A key that is shorter or longer is made to fit. */
     public void forEach(Rows rows, BiConsumer<Key, Decoder> action) {
-        byte[] end = new byte[1 + Long.BYTES];
-        Arrays.fill(end, (byte) 0xFF);
-        end[0] = code;
-        for (Rows.Row row : rows.scan(new byte[] {code}, end, Integer.MAX_VALUE, false)) {
+        for (Rows.Row row : rowsIn(rows)) {
             Decoder in = Blobs.open(rows, row.value(), _ -> {});
             action.accept(Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES)), in);
         }
+    }
+
+    /** The whole space, as it is stored. */
+    public List<Rows.Row> rowsIn(Rows rows) {
+        byte[] end = new byte[1 + Long.BYTES];
+        Arrays.fill(end, (byte) 0xFF);
+        end[0] = code;
+        return rows.scan(new byte[] {code}, end, Integer.MAX_VALUE, false);
     }
 }

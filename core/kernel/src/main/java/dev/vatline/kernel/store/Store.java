@@ -305,9 +305,8 @@ public final class Store {
         usedTables.clear();
         blobs.flush();
         if (changed) {
-            // A release refuses a header with more spaces than it knows. A vat can bring labels before word of the
-            // raise.
-            int spaces = version < Versions.V6 && sizes[Space.LABELS.code()] == 0 ? SPACES_OF_V5 : sizes.length;
+            // A release refuses a header with more spaces than it knows.
+            int spaces = version < Versions.V6 && !hasRowsOfV6() ? SPACES_OF_V5 : sizes.length;
             encoder.number(version)
                     .number(kernel)
                     .number(nextSerial)
@@ -324,6 +323,11 @@ public final class Store {
         handledBytes = 0;
         loadedBytes = 0;
         copiedBytes = 0;
+    }
+
+    /** A frame or a moving vat can bring them before word of the raise. A table that was not counted would seem empty. */
+    private boolean hasRowsOfV6() {
+        return Arrays.stream(sizes, SPACES_OF_V5, sizes.length).anyMatch(size -> size > 0);
     }
 
     private void flush(Table<?> table) {

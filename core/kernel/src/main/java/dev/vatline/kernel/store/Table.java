@@ -67,6 +67,7 @@ public final class Table<V> {
     private @Nullable ToIntFunction<V> usualForms;
     private @Nullable Sidecar<V> sidecar;
     private BiConsumer<V, Encoder> rowWriter;
+    private boolean isNeverEvicting;
     private long size;
     private long cachedSize;
     private long cachedBytes;
@@ -97,6 +98,12 @@ public final class Table<V> {
      */
     public Table<V> withUsualForms(ToIntFunction<V> forms) {
         usualForms = forms;
+        return this;
+    }
+
+    /** Keeps each row in memory, as one object, from when it is first used until it is removed. It is for a small table. */
+    public Table<V> neverEvicting() {
+        isNeverEvicting = true;
         return this;
     }
 
@@ -176,7 +183,7 @@ public final class Table<V> {
         if (slot == null) {
             slot = cache.add(major, minor);
         } else if (slot.value != null) {
-            throw new IllegalStateException(space + " already has " + new Key(major, minor));
+            throw Invariant.broken(space + " already has " + new Key(major, minor));
         } else {
             // Whether a removed row has kept its slot depends on scans, and so on the cache. The effort must not.
             store.noteChange();
@@ -279,7 +286,12 @@ public final class Table<V> {
         return space;
     }
 
-    void flush(int cachedRows) {
+    void flush(int usualRows) {
+        int cachedRows = isNeverEvicting ? Integer.MAX_VALUE : usualRows;
+        if (cachedSize > size) {
+            // It would take a row that is on the disk for absent.
+            throw Invariant.broken(space + " has more rows than the " + size + " that it has counted");
+        }
         // In a loop this short, the processor fetches many slots from memory at once.
         for (Slot<V> slot : dirty) {
             if (slot != null) {

@@ -161,6 +161,11 @@ public interface Delivery {
         return false;
     }
 
+    /** Whether this kernel is at cluster version 6, and has nothing left for an {@link Act.SweepKin} to do. */
+    default boolean hasSweptKin() {
+        return true;
+    }
+
     /** The reference that the vat holds under a {@linkplain Act.Label label}, or {@link Names#NONE}. */
     default long labelled(LabelId label) {
         return Names.NONE;

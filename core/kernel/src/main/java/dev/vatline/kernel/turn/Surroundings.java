@@ -112,6 +112,11 @@ public interface Surroundings {
         return true;
     }
 
+    /** The message that has a host finish the raise to cluster version 6, or null if there is none. */
+    default @Nullable Value requestToFinishRaise() {
+        return null;
+    }
+
     /** The message that has a host offer a topic's entries to its subscribers, or null if there is none. */
     default @Nullable Value requestToOffer(String topic) {
         return null;

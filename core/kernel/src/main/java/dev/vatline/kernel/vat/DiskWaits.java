@@ -16,7 +16,7 @@ import java.util.Objects;
 
 /**
  * The vats whose last turn wanted a row that is on a slow disk. That turn has had no effect, and its message waits in its object's
- * stall, to run again when the row has been fetched. Other vats go on meanwhile. See journal/cold-reads.md.
+ * stall, to run again when the row has been fetched. Other vats go on meanwhile. See journal/design/cold-reads.md.
  *
  * <p>Nothing here is saved. A waiting vat has an alarm, which wakes it under a new leader.
  */
@@ -26,6 +26,11 @@ public final class DiskWaits {
 
     private static final int MOST_FETCHES = 32;
     private static final int MOST_READS_IN_A_FETCH = 8;
+
+    /** Reads that can keep this many fetches busy go a few to each. */
+    private static final int FEW_FETCHES = 8;
+
+    private static final int USUAL_READS_IN_A_FETCH = 3;
 
     /** Past this many reads that have not started, a vat adds only one. */
     private static final int MOST_QUEUED_READS = 16_384;
@@ -142,7 +147,8 @@ public final class DiskWaits {
 
     /** Waking a thread costs as much as a turn, so with many reads to make each fetch takes several. */
     private void startFetches() {
-        int share = Math.clamp(queuedReads / MOST_FETCHES, 1, MOST_READS_IN_A_FETCH);
+        int least = Math.clamp(queuedReads / FEW_FETCHES, 1, USUAL_READS_IN_A_FETCH);
+        int share = Math.clamp(queuedReads / MOST_FETCHES, least, MOST_READS_IN_A_FETCH);
         while (fetches < MOST_FETCHES && !queue.isEmpty()) {
             Waiting waiting = queue.remove();
             int count = Math.min(share, waiting.reads.size() - waiting.started);

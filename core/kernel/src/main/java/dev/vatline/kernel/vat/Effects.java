@@ -200,6 +200,9 @@ public record Effects(
                 protocol.clists.labels.put(actor.vat(), protocol.clists.use(actor.vat(), reference), label);
             case Act.Kin(long object, LabelId label) ->
                 protocol.clists.kin.add(actor.vat(), protocol.clists.use(actor.vat(), object), label);
+            case Act.LearnKin learn -> protocol.kinSweep.learn(learn);
+            case Act.SweepKin _ -> protocol.kinSweep.sweep();
+            case Act.EndRaise _ -> protocol.kinSweep.endRaise();
             case Act.NoteBreak note -> protocol.clists.labels.noteBreak(actor.vat(), note.reference(), note.failure());
             case Act.Locate(long object) -> protocol.sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {

@@ -7,7 +7,7 @@ import java.util.Objects;
 
 /**
  * Weighs the failed calls that one vat keeps, which are stored among its steps and have no counter of their own. This is not stored,
- * and may know too few of them until it has searched all the steps. See journal/quotas.md.
+ * and may know too few of them until it has searched all the steps. See journal/design/quotas.md.
  */
 final class KeptCalls {
     private static final int PAGE_STEPS = 1024;

@@ -24,6 +24,9 @@ public final class MoveOut {
         SETTLING
     }
 
+    /** In place of a time. */
+    public static final long UNKNOWN = Long.MIN_VALUE;
+
     public final long vat;
     final String name;
     public final long id;
@@ -59,6 +62,17 @@ public final class MoveOut {
 
     /** Whether its vat has stopped, and its walk is still through the heads of the objects' queues. */
     public boolean isSendingHeads;
+
+    // These three are by the steady clock, and are not stored. A new leader starts them again.
+
+    /** Since when its target has been silent. */
+    public long heardMillis = UNKNOWN;
+
+    /** It is not offered before this. */
+    public long offerMillis = UNKNOWN;
+
+    /** When its target was first known to have all but the latest changes. */
+    public long copiedMillis = UNKNOWN;
 
     public MoveOut(long vat, String name, long id, int target, long promise) {
         this.vat = vat;

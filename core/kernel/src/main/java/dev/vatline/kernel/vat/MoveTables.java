@@ -1,5 +1,7 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -7,30 +9,34 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** The moves that this kernel is the source or the target of, and what they mean for the rest of it. */
 public final class MoveTables {
-    /** The moves in one direction, by vat, the oldest first. There are a few thousand at most, so their keys stay in memory. */
+    /** The moves in one direction, by vat, the oldest first. There are a few thousand at most, and each seal looks at all, so they stay in memory. */
     public static final class ByVat<V> implements Iterable<V> {
         public final Table<V> table;
-        private final Set<Long> vats = new LinkedHashSet<>();
+        private final Map<Long, V> moves = new LinkedHashMap<>();
 
-        private ByVat(Table<V> table) {
-            this.table = table;
-            table.allKeys().stream().map(Key::major).forEach(vats::add);
+        private ByVat(Store store, Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
+            table = store.table(space, writer, reader).neverEvicting();
+            for (Key key : table.allKeys()) {
+                moves.put(key.major(), Objects.requireNonNull(table.peek(key.major(), 0)));
+            }
         }
 
         public void add(long vat, V move) {
-            vats.add(vat);
+            moves.put(vat, move);
             table.add(vat, 0, move);
         }
 
         public void remove(long vat) {
-            vats.remove(vat);
+            moves.remove(vat);
             table.remove(vat, 0);
         }
 
@@ -44,26 +50,13 @@ public final class MoveTables {
 
         /** To read, while moves may be added and removed. */
         public List<V> all() {
-            List<V> all = new ArrayList<>(vats.size());
-            forEach(all::add);
-            return all;
+            return new ArrayList<>(moves.values());
         }
 
         /** To read. */
         @Override
         public Iterator<V> iterator() {
-            Iterator<Long> next = vats.iterator();
-            return new Iterator<>() {
-                @Override
-                public boolean hasNext() {
-                    return next.hasNext();
-                }
-
-                @Override
-                public V next() {
-                    return Objects.requireNonNull(table.peek(next.next(), 0));
-                }
-            };
+            return moves.values().iterator();
         }
     }
 
@@ -71,8 +64,8 @@ public final class MoveTables {
     public final ByVat<MoveIn> arriving;
 
     public MoveTables(Store store) {
-        leaving = new ByVat<>(store.table(Space.LEAVING_VATS, MoveOut::write, MoveOut::read));
-        arriving = new ByVat<>(store.table(Space.ARRIVING_VATS, MoveIn::write, MoveIn::read));
+        leaving = new ByVat<>(store, Space.LEAVING_VATS, MoveOut::write, MoveOut::read);
+        arriving = new ByVat<>(store, Space.ARRIVING_VATS, MoveIn::write, MoveIn::read);
     }
 
     /** Whether a kernel's rows include a copy of a vat, or lack some of what waits for one. They then cannot be counted. */

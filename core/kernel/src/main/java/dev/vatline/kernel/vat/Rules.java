@@ -180,6 +180,8 @@ public final class Rules {
                 sizeBytes += emit.item().length;
             }
             case Act.PassEntries _ -> require(Names.isHost(actor.object()), "cannot pass entries", actor.object());
+            case Act.LearnKin _, Act.SweepKin _, Act.EndRaise _ ->
+                require(Names.isHost(actor.object()), "has no part in the raise", actor.object());
             case Act.UseKey _ -> require(Names.isHost(actor.object()), "cannot name keys", actor.object());
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());

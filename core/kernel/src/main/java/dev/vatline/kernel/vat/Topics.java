@@ -4,6 +4,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Invariant;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Lag;
@@ -196,7 +197,7 @@ public final class Topics implements TopicReader {
                 .min()
                 .orElse(log.start());
         if (least < log.start() || least > log.end()) {
-            throw new IllegalStateException("a subscriber's position " + least + " is outside " + log);
+            throw Invariant.broken("a subscriber's position " + least + " is outside " + log);
         }
         long start = least == log.start() ? least : trim(act.topic(), log.start(), least, log.edition());
         rows.put(act.topic(), new TopicLog(start, log.end(), act.positions(), log.edition(), act.wakesHost()));
@@ -245,7 +246,7 @@ public final class Topics implements TopicReader {
 
     private void removeEntries(String topic, long vat, Head head, long from, long to, long edition) {
         if (from != head.first()) {
-            throw new IllegalStateException("entry " + from + " of " + topic + " is not the oldest in " + head);
+            throw Invariant.broken("entry " + from + " of " + topic + " is not the oldest in " + head);
         }
         for (long number = from; number < to; number++) {
             rows.removeEntry(vat, topic, number);

@@ -107,6 +107,9 @@ final class Uses {
                     Act.PassEntries _,
                     Act.MoveVat _,
                     Act.RetryParked _,
+                    Act.LearnKin _,
+                    Act.SweepKin _,
+                    Act.EndRaise _,
                     Act.OpenSession _,
                     Act.Release _,
                     Act.Publish _ -> {}

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store's structures against plain collections, across flushes and reopenings. */
@@ -74,6 +75,19 @@ class StoreTest {
             }
             assertThat(table.size()).isEqualTo(model.size());
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LABELS", "KIN", "ARRIVED_KIN"})
+    void aRowThatComesBeforeWordOfTheRaiseIsFoundByTheNextLeader(Space space) {
+        store.table(space, (name, out) -> out.name(name), Decoder::name).put(1, 2, 3L);
+        store.flush();
+        open(100);
+
+        assertThat(store.version()).isLessThan(Versions.V6);
+        assertThat(store.table(space, (name, out) -> out.name(name), Decoder::name)
+                        .peek(1, 2))
+                .isEqualTo(3L);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import java.util.ArrayList;
@@ -157,7 +158,7 @@ public final class Culprits {
             noteParking(Likeness.of(delivery), delivery.pardonedMillis());
         }
         Charge charge = known.isEmpty() ? null : meet(delivery, opening);
-        if (charge != null && charge.isProven()) {
+        if (charge != null && charge.isProven() && !ServiceProgram.mustNotPark(delivery)) {
             running.end();
             Likeness parked = Likeness.of(delivery);
             long timeMillis = delivery.timeMillis();

@@ -13,9 +13,10 @@ record AuditCopies(HostAuditLog log) implements Calls.OfAuditCopies {
 
     @Override
     public Promise<Void> keepAuditCopy(AuditEntry entry) {
-        var key = new AuditRetention.Key(entry.timeMillis(), entry.number());
+        var retention = new AuditRetention(log);
+        var key = retention.keyFor(new AuditRetention.Key(entry.timeMillis(), entry.number()), entry);
         AuditEntry earlier = log.entries().get(key);
-        new AuditRetention(log).addCopy(key, earlier == null ? entry : earlier.updatedBy(entry));
+        retention.addCopy(key, earlier == null ? entry : earlier.updatedBy(entry));
         return Promise.done();
     }
 }

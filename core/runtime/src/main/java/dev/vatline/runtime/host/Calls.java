@@ -6,6 +6,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.service.OldLanePage;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.Packed;
@@ -76,6 +77,24 @@ interface Calls {
 
         /** At every shard. */
         Promise<List<String>> listServicesOfShard();
+    }
+
+    /** They need cluster version 6. */
+    interface OfOldLanes {
+        /** From the host's own kernel. */
+        void finishRaise();
+
+        /** At the first shard. */
+        Promise<Void> relateOldLanes();
+
+        /** At every shard, for the services with later names. */
+        Promise<Void> tellOldLanes(String after);
+
+        /** At every kernel. */
+        Promise<Void> learnOldLanes(List<OldLanePage.OldLane> lanes);
+
+        /** At every kernel. The result says how many kernels it knows to have been added or abandoned. */
+        Promise<Integer> sweepKin();
     }
 
     /** They need cluster version 6. */

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import java.util.List;
+import java.util.Optional;
 
 /** The tables and parts by which a host keeps its shards of the vats' and services' names. */
 record DirectoryJob(
@@ -13,12 +14,14 @@ record DirectoryJob(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
-        Table<String, Boolean> services) {
+        Table<String, Boolean> services,
+        Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
             new Parts.Maker<>(Whereabouts.class, DirectoryJob::whereabouts),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
+            new Parts.Maker<>(OldLanes.class, DirectoryJob::oldLanes),
             new Parts.Maker<>(Relocation.class, DirectoryJob::relocation),
             new Parts.Maker<>(Relisting.class, DirectoryJob::relisting));
 
@@ -38,6 +41,11 @@ record DirectoryJob(
     private static ServiceNames serviceNames(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new ServiceNames(job.services, shard(parts));
+    }
+
+    private static OldLanes oldLanes(Parts parts) {
+        DirectoryJob job = parts.of(DirectoryJob.class);
+        return new OldLanes(job.oldLanesJob, job.vats, parts.hosts);
     }
 
     private static Relocation relocation(Parts parts) {

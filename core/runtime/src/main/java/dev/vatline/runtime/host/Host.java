@@ -12,6 +12,7 @@ interface Host
                 Calls.OfAuditCopies,
                 Calls.OfShard,
                 Calls.OfServiceNames,
+                Calls.OfOldLanes,
                 Calls.OfWhereabouts,
                 Calls.OfNeighbours,
                 Calls.OfRelocation,

@@ -6,6 +6,7 @@ interface HostSteps
                 Steps.OfAuditLog,
                 Steps.OfShard,
                 Steps.OfServiceNames,
+                Steps.OfOldLanes,
                 Steps.OfWhereabouts,
                 Steps.OfNeighbours,
                 Steps.OfRelocation,

@@ -215,6 +215,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public Value requestToFinishRaise() {
+        return Values.message("finishRaise", List.of(), NamesOnly.SCOPE);
+    }
+
+    @Override
     public List<NameUse> namesIn(Value request) {
         return RequestNames.in(request);
     }

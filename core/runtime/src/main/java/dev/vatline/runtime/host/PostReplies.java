@@ -18,7 +18,7 @@ import java.util.Optional;
 
 /**
  * Answers keyed calls from their keys' own host, in the turn that saves their outcomes. So whatever a caller is shown, a repeat
- * gets too, whether or not the caller's session has saved it. See journal/crossings.md.
+ * gets too, whether or not the caller's session has saved it. See journal/design/crossings.md.
  */
 record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies, Steps.OfPostReplies {
     /** A larger result travels alone, so that the replies to many posts always fit in one value. */

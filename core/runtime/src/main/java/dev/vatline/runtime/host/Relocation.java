@@ -42,7 +42,10 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     @Override
     public Promise<Directory.Entry> relocate(Move move, Reach reach) {
         Promise<Remote> root = Promise.of(shard.root(move.name(), reach));
-        return hosts.after(root).startMove(move, root);
+        // Nobody waits for a move that a kernel asked for, so it has no place to keep, and is spared a turn.
+        return move.authority() == Move.Authority.BALANCING && root.isSettled()
+                ? startMove(move, root)
+                : hosts.after(root).startMove(move, root);
     }
 
     @Override

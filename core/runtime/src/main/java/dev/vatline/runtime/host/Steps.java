@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.service.OldLanePage;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.values.directory.AuditRetention;
@@ -15,6 +16,7 @@ import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.RoundProgress;
 import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.values.directory.TrialRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,6 +72,24 @@ interface Steps {
         Promise<Void> serviceAdded(String name, Promise<Remote> root);
 
         Service findServiceNow(String name);
+    }
+
+    interface OfOldLanes {
+        void askToRelate();
+
+        void oldLanesRelated(Promise<Void> job);
+
+        Promise<Void> kernelsRaised(int changes, List<Promise<Integer>> raised);
+
+        Promise<Void> kernelsTold(int changes, List<Promise<Void>> told);
+
+        Promise<Void> kernelsSwept(int changes, List<Promise<Integer>> swept);
+
+        Promise<Integer> sweepKinPage(Duration wait);
+
+        Promise<Void> oldLanesListed(String service, Promise<OldLanePage> listed);
+
+        Promise<Void> oldLanesLearned(String service, Optional<Long> last, List<Promise<Void>> learned);
     }
 
     interface OfWhereabouts {

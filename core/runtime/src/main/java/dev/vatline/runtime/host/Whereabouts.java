@@ -13,7 +13,7 @@ import java.util.Optional;
  * kernel checks the {@linkplain Hints hint}. A name is freed only after its vat has ended, so a vat that still lives has its name.
  *
  * <p>Such a lookup can overtake earlier requests, so it is only for callers whose requests have no order. See
- * journal/crossings.md.
+ * journal/design/crossings.md.
  */
 record Whereabouts(Table<String, Shard.Listing> vats, Hosts hosts) implements Calls.OfWhereabouts, Steps.OfWhereabouts {
     /** @param root the name of the vat's first object, which is no reference */

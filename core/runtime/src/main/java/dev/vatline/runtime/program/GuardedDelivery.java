@@ -203,6 +203,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean hasSweptKin() {
+        return kernel.hasSweptKin();
+    }
+
+    @Override
     public boolean keepsLabels() {
         return kernel.keepsLabels();
     }

@@ -10,7 +10,7 @@ import java.util.zip.ZipOutputStream;
 
 /**
  * Every release reads a stored jar from its first byte, and the JVM reads a jar by its directory. A jar in which the two would find
- * different things is packed again before it is stored. See journal/reading-jars.md.
+ * different things is packed again before it is stored. See journal/design/reading-jars.md.
  */
 final class Repacking {
     private static final LocalDateTime ANY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);

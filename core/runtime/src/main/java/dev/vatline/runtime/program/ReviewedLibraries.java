@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * What is known of some common libraries, whose caches no check could tell from state. See journal/libraries.md for how
+ * What is known of some common libraries, whose caches no check could tell from state. See journal/design/libraries.md for how
  * the lists were made.
  */
 final class ReviewedLibraries {

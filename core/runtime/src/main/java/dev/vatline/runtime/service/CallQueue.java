@@ -51,6 +51,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     private static final long SLOWEST_TICK_MILLIS = 15_000;
     private static final int PAGE_ROWS = 1000;
+    private static final int PAGE_OBJECTS = 200;
 
     /** More than one vat can accept, and few enough that JavaScript reads a number exactly until the year 2255. */
     private static final int NUMBERS_A_MILLISECOND = 1000;
@@ -257,6 +258,35 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     public Service receipt() {
         renew(this);
         return this;
+    }
+
+    @Override
+    public Service receiptBehind(Service other) {
+        return other;
+    }
+
+    @Override
+    public Promise<OldLanePage> oldLanes(long afterObject) {
+        TurnScope scope = ServiceProgram.scope();
+        List<Delivery.SavedObject> page = scope.delivery().objects(afterObject, PAGE_OBJECTS);
+        List<Promise<Optional<OldLanePage.OldLane>>> answers = new ArrayList<>();
+        for (Delivery.SavedObject object : page) {
+            if (object.name() != scope.delivery().object() && Lane.hasSaved(object.state())) {
+                AnyMethod lane = References.proxy(scope.handle(object.name()), AnyMethod.class);
+                renew(lane);
+                answers.add(lane.joinKinLate());
+            }
+        }
+        Optional<Long> last = page.size() < PAGE_OBJECTS
+                ? Optional.empty()
+                : Optional.of(page.getLast().name());
+        return answers.isEmpty() ? lanesJoined(answers, last) : after(answers).lanesJoined(answers, last);
+    }
+
+    @Override
+    public Promise<OldLanePage> lanesJoined(List<Promise<Optional<OldLanePage.OldLane>>> answers, Optional<Long> last) {
+        return Promise.of(new OldLanePage(
+                answers.stream().flatMap(answer -> answer.get().stream()).toList(), last));
     }
 
     @Override

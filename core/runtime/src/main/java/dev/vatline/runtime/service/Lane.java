@@ -9,6 +9,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Sender;
 import dev.vatline.kernel.order.SettledValues;
+import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
@@ -27,6 +28,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -49,37 +51,68 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
      */
     private final Table<String, Service> receipts = table();
 
-    /** Has one row if it was made at cluster version 6 or later. Such objects of one lane are kin, and share a chain of receipts. */
+    /** Has one row from cluster version 6 on. The objects of one lane are then kin, and share a chain of receipts. */
     private final Table<String, Birth> birth = table();
 
     /**
-     * @param number the queue's
+     * @param number the queue's, or zero if the object is older than that version
      * @param lostReceipt the lane's latest receipt, if that had failed. This object is then a renewal.
      */
-    record Birth(long number, long lostReceipt) {}
+    record Birth(long number, long lostReceipt, boolean isOld) {}
 
     Lane(Service service, String lane, long number) {
         this.service = service;
         this.lane = lane;
         TurnScope scope = ServiceProgram.scope();
         if (scope.delivery().keepsLabels()) {
-            long latest = scope.delivery().labelled(receiptLabel());
-            birth.put(
-                    "",
-                    new Birth(
-                            number, scope.delivery().settled(latest) instanceof Outcome.Failure ? latest : Names.NONE));
+            birth.put("", new Birth(number, lostReceipt(scope), false));
         }
+    }
+
+    private long lostReceipt(TurnScope scope) {
+        long latest = scope.delivery().labelled(receiptLabel());
+        return scope.delivery().settled(latest) instanceof Outcome.Failure ? latest : Names.NONE;
     }
 
     /** Comes once this is made. */
     void joinKin(TurnScope scope) {
         if (birth.containsKey("")) {
-            scope.add(
-                    new Act.Kin(
-                            scope.export(this).name(),
-                            new LaneName(scope.delivery().vatName(), lane).label()),
-                    0);
+            scope.add(new Act.Kin(scope.export(this).name(), kin(scope)), 0);
         }
+    }
+
+    @Override
+    public Promise<Optional<OldLanePage.OldLane>> joinKinLate() {
+        TurnScope scope = ServiceProgram.scope();
+        if (!birth.containsKey("")) {
+            birth.put("", new Birth(0, lostReceipt(scope), true));
+            shareOwnReceipt(scope);
+        }
+        return Promise.of(
+                Objects.requireNonNull(birth.get("")).isOld
+                        ? Optional.of(new OldLanePage.OldLane(
+                                scope.delivery().object(),
+                                kin(scope),
+                                Names.maker(scope.delivery().fresh(Names.Kind.RECORD))))
+                        : Optional.empty());
+    }
+
+    /** Its kin's next call must follow its calls that are on their way to the queue, and theirs too. */
+    private void shareOwnReceipt(TurnScope scope) {
+        Service own = receipts.get("");
+        if (own == null || Promise.of(own).isSettled()) {
+            return;
+        }
+        Service latest = Objects.requireNonNull(latestReceipt());
+        Service both =
+                nameOf(latest) == nameOf(own) || Promise.of(latest).isSettled() ? own : own.receiptBehind(latest);
+        receipts.put("", both);
+        scope.add(new Act.Label(nameOf(both), receiptLabel()), 0);
+        awaitReceipt(both, scope);
+    }
+
+    private LabelId kin(TurnScope scope) {
+        return new LaneName(scope.delivery().vatName(), lane).label();
     }
 
     @Override
@@ -116,6 +149,8 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         } else if (method.equals(BREAK)) {
             breakOff();
             return Outcome.Data.NOTHING;
+        } else if (method.equals(JOIN_KIN) && scope.delivery().keepsLabels()) {
+            return Outcomes.of(joinKinLate(), scope);
         } else if (broken.containsKey("")) {
             if (scope.delivery().sender() != null) {
                 behindItsCalls().hasRefused(origin(scope));
@@ -222,6 +257,10 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
         Birth made = birth.get("");
         Sender sender = Objects.requireNonNullElse(scope.delivery().sender(), new Sender(Names.NONE, false));
         return new Service.Origin(lane, sender.vat(), sender.followsUnnamed(), made == null ? 0 : made.number);
+    }
+
+    static boolean hasSaved(Value state) {
+        return SavedState.className(state).equals(Lane.class.getSimpleName());
     }
 
     static long nameOf(Remote reference) {

@@ -1,5 +1,9 @@
 package dev.vatline.runtime.service;
 
+import dev.vatline.api.Promise;
+import java.util.List;
+import java.util.Optional;
+
 /** The steps of a {@link CallQueue}. */
 interface QueueSteps {
     void tick();
@@ -7,4 +11,6 @@ interface QueueSteps {
     void retry(long number);
 
     void expire(long number);
+
+    Promise<OldLanePage> lanesJoined(List<Promise<Optional<OldLanePage.OldLane>>> answers, Optional<Long> last);
 }

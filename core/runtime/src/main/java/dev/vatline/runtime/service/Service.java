@@ -9,6 +9,7 @@ import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.service.WorkerDesk;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** The first object of a service's vat. Only hosts and the vat's other objects ever hold it. */
@@ -18,9 +19,15 @@ public interface Service extends Remote {
         /** No Java method has this name, so no call for a worker is taken for it. */
         String BREAK = "service.break";
 
+        String JOIN_KIN = "service.joinKin";
+
         /** From the queue, which has refused one of its calls. */
         @SavedAs(BREAK)
         void breakOff();
+
+        /** From the queue, at the raise to cluster version 6. The result is empty if the object was made with its kin. */
+        @SavedAs(JOIN_KIN)
+        Promise<Optional<OldLanePage.OldLane>> joinKinLate();
     }
 
     /**
@@ -55,6 +62,12 @@ public interface Service extends Remote {
 
     /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
     Service receipt();
+
+    /** The same, for a {@link Lane} that joins its kin. The result also waits for their latest receipt. From cluster version 6 on. */
+    Service receiptBehind(Service other);
+
+    /** From a host, at the raise to cluster version 6. Each object in the page has joined its lane's chain of receipts. */
+    Promise<OldLanePage> oldLanes(long afterObject);
 
     /** From a {@link Lane}, behind the calls that it has passed on. It names the vat that made them, or is empty. From cluster version 6 on. */
     Promise<Void> flush(AnyMethod source, Origin origin, String caller);

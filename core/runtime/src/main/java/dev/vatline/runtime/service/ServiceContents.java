@@ -11,6 +11,7 @@ public final class ServiceContents {
     public static boolean isCallers(String className, String method) {
         return className.equals(Lane.class.getSimpleName())
                 && !method.equals(Service.AnyMethod.BREAK)
+                && !method.equals(Service.AnyMethod.JOIN_KIN)
                 && !method.equals(LaneName.FLUSH)
                 && !method.equals(Lane.RECEIVED)
                 && !method.equals(TimedCall.METHOD);

@@ -117,6 +117,14 @@ public final class ServiceProgram {
         return program.equals(Surroundings.SERVICE);
     }
 
+    /**
+     * Whether a turn is a {@link Lane}'s, whose kin would overtake it. It only passes on one call of a bounded size, as the kernel
+     * does outside any turn. The queue's turn for that call can be parked, and all later calls then wait.
+     */
+    public static boolean mustNotPark(Delivery delivery) {
+        return isNamed(delivery.program()) && Lane.hasSaved(Objects.requireNonNull(delivery.state()));
+    }
+
     public Turn run(Delivery delivery, Function<TurnScope, Directory> directories) {
         TurnScope scope = new TurnScope(delivery);
         return ScopedValue.where(RUNNING, new Running(this, scope))

@@ -120,7 +120,7 @@ class CulpritsTest {
     }
 
     @Test
-    void itIsParkedAgainIfTheLeadershipThatParkedItWasLost() {
+    void aCulpritIsParkedAgainIfTheLeadershipThatParkedItWasLost() {
         first.fail(second, Charge.STUCK);
         assertThat(second.parks(OBJECT, 1)).isTrue();
         second.kernel = second.open();

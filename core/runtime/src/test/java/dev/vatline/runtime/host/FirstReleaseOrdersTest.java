@@ -36,7 +36,7 @@ class FirstReleaseOrdersTest {
     }
 
     @Test
-    void itIsSortedWhileNoOtherVersionCouldHaveSavedAnOrder() {
+    void anOldCollectionIsSortedWhileNoOtherVersionCouldHaveSavedAnOrder() {
         install();
         assertThat(bench.ask(sleeper, "show")).isEqualTo("[MON, SUN]");
     }

@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A constructor does not run for old objects, so an upgrade says when one starts something new. */
+@Tag("long")
 class ConstructorWorkTest {
     private static final String TIMER = "after(Duration.ofDays(1)).net();";
     private static final String MIGRATION = "@Migration(from = %1$d) void from%1$d(None old) { %2$s }";

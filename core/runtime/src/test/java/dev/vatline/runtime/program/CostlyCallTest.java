@@ -192,7 +192,7 @@ class CostlyCallTest {
     }
 
     @Test
-    void theSameCallsKeepTheirMeaningOnOrdinaryValues() {
+    void guardedCallsKeepTheirMeaningOnOrdinaryValues() {
         Bench bench = IsolationTest.bench(IsolationTest.program(
                 """
                 var seen = new LinkedHashSet<Object>(4, 0.75f);

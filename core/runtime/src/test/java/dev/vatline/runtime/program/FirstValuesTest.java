@@ -7,12 +7,14 @@ import dev.vatline.runtime.Jars;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an old object gets for a field that an upgrade adds, in whichever version it next has a turn. */
+@Tag("long")
 class FirstValuesTest {
     private static final String MIGRATION = " record None() {} @Migration(from = 1) void f(None old) {}";
 
@@ -61,7 +63,7 @@ class FirstValuesTest {
             enum T { A } T n = T.A;  | enum T { Z, A } T n = T.A;
             enum T { A } T n = T.A;  | enum T { @SavedAs("A") B } T n = T.B;
             """)
-    void itCanSpellTheSameValueInAnotherWay(String second, String third) {
+    void aLaterVersionCanSpellTheSameValueInAnotherWay(String second, String third) {
         assertThat(upgrade(second)).isEmpty();
         assertThat(upgrade(third)).isEmpty();
     }
@@ -191,7 +193,7 @@ class FirstValuesTest {
             final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | n.add(7L);                | [7]
             final List<Long> n; A(List<Long> given) { n = new ArrayList<>(given); } | List.of(7L).forEach(n::add); | [7]
             """)
-    void oneThatSetsOrFillsItIsEnough(String members, String body, String first) {
+    void aMigrationThatSetsOrFillsTheFieldIsEnough(String members, String body, String first) {
         assertThat(upgrade(members + MIGRATION.replace("old) {}", "old) { " + body + " }"), "n"))
                 .isEmpty();
         assertThat(app.run("")).isEqualTo(first);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No identity hash reaches a program's results. Where the JDK's hash or text has none, a program gets just that. */
+@Tag("long")
 class IdentityHashesTest {
     private static final String TYPES = """
             enum Ccy { EUR, @SavedAs("EUR2") RENAMED, USD {} } record Key(String owner, Object ccy) {} static class Plain {}

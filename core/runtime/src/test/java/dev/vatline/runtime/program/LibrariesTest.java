@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -34,6 +35,7 @@ import org.slf4j.MarkerFactory;
 
 /** Real libraries, in deployed programs. Each sample's body is on line 4 of its source. */
 @Isolated
+@Tag("long")
 class LibrariesTest {
 
     private static final String CACHE =

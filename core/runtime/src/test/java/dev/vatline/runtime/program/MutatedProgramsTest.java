@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Adds state and work to a constructor in random ways, beside migrations that may or may not make up for it. Each upgrade must
  * be refused, or leave every old object as a fresh one is. {@code -Dseeds=N} runs more chains.
  */
+@Tag("long")
 class MutatedProgramsTest {
     /** A member, a statement that changes it, and an expression that shows it. Each has {@code @} for a name. */
     private record Addition(String member, String change, String shown) {}

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Runs random turns on a table and on a plain map. A script is pairs of a verb and one of three variables, and each change adds or
  * takes a number of its own. {@code -Dseeds=N} runs more.
  */
+@Tag("long")
 class RandomCopiesTest {
     private static final String PROGRAM = """
             Table<Long, Acct> t = table();

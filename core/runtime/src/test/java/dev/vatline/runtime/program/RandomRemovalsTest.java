@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random histories in which two records gain and lose components of the same names, and their rows move to new tables. After each
  * upgrade, every version that has the rows' table is rolled back to, unless that is refused. {@code -Dseeds=N} runs more.
  */
+@Tag("long")
 class RandomRemovalsTest {
     private static final int UPGRADES = 10;
     private static final List<String> RECORDS = List.of("Pay", "Refund");

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random values of random types, whose parts are shared at random, are changed over several turns. The model makes the same changes
  * in one turn, and saves nothing. {@code -Dseeds=N} runs more.
  */
+@Tag("long")
 class RandomValuesTest {
     /**
      * As source, in which {@code IN} is the type inside, {@code %} its number and {@code #} this one's.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Random pairs of versions, which differ in one record that is nested at random in fields and rows. {@code -Dseeds=N}
  * runs more.
  */
+@Tag("long")
 class RandomVersionsTest {
     /**
      * One level of nesting, as source in which {@code IN} is the type inside and {@code #} the level's number.

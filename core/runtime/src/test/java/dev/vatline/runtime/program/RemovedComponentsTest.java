@@ -15,12 +15,14 @@ import dev.vatline.values.PlainValues;
 import dev.vatline.wire.Act;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A component that an upgrade removed holds up nothing, and is never read again. Rows keep its value until cluster version 6. */
+@Tag("long")
 class RemovedComponentsTest {
     private static final String CARD = ", Optional<String> card";
     private static final String FEE = ", Optional<Long> fee";
@@ -128,7 +130,7 @@ class RemovedComponentsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"step", "result"})
-    void itHoldsUpNoStepThatWasAlreadyWaiting(String way) {
+    void aRemovedComponentHoldsUpNoStepThatWasAlreadyWaiting(String way) {
         Turn turn = kernel.call(vat, "go", way);
         for (Act.Send call : Bench.acts(turn, Act.Send.class)) {
             kernel.settle(call.result(), kernel.deliver(vat, call.message()).outcome());
@@ -238,7 +240,7 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void oneThatWasRemovedBeforeKernelsKeptHistoriesParksUntilTheHistoryIsSent() {
+    void aComponentThatWasRemovedBeforeKernelsKeptHistoriesParksUntilTheHistoryIsSent() {
         sendsHistory = false;
         upgrade("", "");
         assertThat(kernel.call(vat, "find").isParked()).isTrue();
@@ -250,13 +252,13 @@ class RemovedComponentsTest {
 
     @Test
     @ExpectedToFail(value = "With no history, a removal looks like a rollback", withExceptions = AssertionError.class)
-    void oneThatWasRemovedBeforeKernelsKeptHistoriesHoldsUpNoCall() {
+    void aComponentThatWasRemovedBeforeKernelsKeptHistoriesHoldsUpNoCall() {
         sendsHistory = false;
         anOldRowIsPassedOnWithoutIt("call");
     }
 
     @Test
-    void itIsStillLeftOutOnceItsFirstTableIsDropped() {
+    void aRemovedComponentIsStillLeftOutOnceItsFirstTableIsDropped() {
         upgradeTo(BOOKS.formatted(CARD, "Table<Long, Bill> old = table();", "old.put(1L, " + BILL + ");", "null"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");
@@ -271,7 +273,7 @@ class RemovedComponentsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {"t.remove(1L);", "t.put(1L, new Bill(\"bo\"));", "held = new Bill(\"bo\");", "queue.poll();"})
-    void itsRecordCanBeDiscarded(String statement) {
+    void aRemovedComponentsRecordCanBeDiscarded(String statement) {
         String fields = "Table<Long, Bill> t = table(); Bill held; Deque<Bill> queue = new ArrayDeque<>();";
         upgradeTo(BOOKS.formatted(
                 CARD, fields, "t.put(1L, %1$s); held = %1$s; queue.add(%1$s);".formatted(BILL), "null"));
@@ -283,7 +285,7 @@ class RemovedComponentsTest {
     }
 
     @Test
-    void itHoldsUpNoMigration() {
+    void aRemovedComponentHoldsUpNoMigration() {
         upgradeTo(BOOKS.formatted(CARD, "Bill held;", "held = " + BILL + ";", "held"));
         long books = kernel.create("app.B");
         kernel.call(books, "go");

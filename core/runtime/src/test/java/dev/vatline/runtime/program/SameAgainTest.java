@@ -39,7 +39,7 @@ class SameAgainTest {
             Taxed t;                              | t = new Taxed(new Bill(1, 1));                              | would change bill
             Hash h; byte[] last;                  | h = new Hash(new byte[1]); last = h.bytes();                | would come back as two
             """)
-    void whatWouldNotIsRefusedAndTheObjectGoesOn(String fields, String statements, String why) {
+    void whatWouldBehaveOtherwiseIsRefusedAndTheObjectGoesOn(String fields, String statements, String why) {
         Versions app = new Versions(source(TYPES + fields, "case 'save' -> { %s }".formatted(statements), "0"));
 
         assertThat(app.run("save"))
@@ -62,7 +62,8 @@ class SameAgainTest {
             Box<String> b;                        | b = new Box(new Object[] {'a'});              | ((Box<?>) b).items()[0]               | a
             Batch a, b;                           | a = b = new Batch(List.of());                 | a.cents().add(1L) + ' ' + b.cents()   | true [1]
             """)
-    void theRestDoes(String fields, String statements, String expression, String expected) {
+    void everyOtherValueBehavesInTheNextTurnAsInThisOne(
+            String fields, String statements, String expression, String expected) {
         String cases = "case 'save' -> { %s return Promise.of('saved'); }".formatted(statements);
         Versions app = new Versions(source(TYPES + fields, cases, expression));
 
@@ -81,6 +82,6 @@ class SameAgainTest {
             Table<Long, Feed.Slot<Two<Map<Long, Long>, Set<Long>>>> t = table(); | var m = new HashMap<>(Map.of(1L, 5L)); Feed.append(t, new Two<>(m, m.keySet())); | t.read(t.all(), 9).rows().toString().contains('other=[1]') | true
             """)
     void aCopyOrAViewWithNoRulesIsSaved(String fields, String statements, String expression, String expected) {
-        theRestDoes(fields, statements, expression, expected);
+        everyOtherValueBehavesInTheNextTurnAsInThisOne(fields, statements, expression, expected);
     }
 }

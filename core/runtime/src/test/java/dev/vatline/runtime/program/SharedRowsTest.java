@@ -28,7 +28,7 @@ class SharedRowsTest {
             """, "deal().all() + ' ' + deal().pending()"));
 
     @Test
-    void itComesBackAsOneListHoweverOftenTheRowIsPutAgain() {
+    void aSharedListComesBackAsOneListHoweverOftenTheRowIsPutAgain() {
         app.run("open");
         assertThat(app.run("same")).isEqualTo("true true");
 

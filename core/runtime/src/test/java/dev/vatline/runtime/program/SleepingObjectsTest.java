@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects and rows that have had no turn through some versions. {@code -Dseeds=N} runs more random chains. */
+@Tag("long")
 class SleepingObjectsTest {
     private static final String TAKING =
             "BigDecimal ceiling; record Before(%s limit) {} @Migration(from = 1) void convert(Before old) { ceiling = BigDecimal.valueOf(old.limit()%s, 2); }";
@@ -64,7 +66,7 @@ class SleepingObjectsTest {
     }
 
     @Test
-    void thatHoldsInAClassThatGainsAMigrationToo() {
+    void aLateComponentCannotBecomeEmptyInAClassThatGainsAMigration() {
         String field = "record R(long cents%s) {} R r;";
         String optional =
                 field.formatted(", Optional<Long> fee") + " record None() {} @Migration(from = 1) void f(None old) {}";

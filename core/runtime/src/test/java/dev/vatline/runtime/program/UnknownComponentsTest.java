@@ -61,7 +61,16 @@ class UnknownComponentsTest {
                 "t.update(1L, p -> new Pay(p.id(), p.cents() + 1));",
                 "if (days.get(1L).cents() > 0) days.put(1L, new Day(0));",
                 "days.put(3L, new Day(days.get(1L).cents()));",
-                "lists.put(1L, List.of());"
+                "lists.put(1L, List.of());",
+                "later().step(new Pay(t.get(1L).id(), 99));",
+                "later().close(new Day(days.get(1L).cents() - 1));",
+                "t.put(3L, new Pay('ann', t.get(1L).cents()));",
+                "Pay a = t.get(1L), b = t.get(2L); t.put(1L, b); t.put(2L, a);",
+                "days.get(1L); days.remove(1L); days.put(1L, new Day(0));",
+                "days.put(0L, days.get(1L)); days.update(1L, old -> new Day(0));",
+                "Day old = days.get(1L); days.put(1L, new Day(0)); later().close(old);",
+                "Day zero = new Day(0); days.get(1L); days.put(1L, zero); days.put(2L, zero);",
+                "var old = lists.get(1L); lists.put(0L, old); lists.put(1L, List.of(new Day(old.getFirst().cents() + 1)));"
             })
     void aTurnThatReadsOrOverwritesARowWithANewComponentIsParkedAndLosesNothing(String statements) {
         Versions app = rolledBack(statements);

@@ -4,12 +4,14 @@ import static dev.vatline.runtime.program.Versions.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A turn fails if it changes a row's copy and does not put it back. */
+@Tag("long")
 class UnsavedChangesTest {
     private static final String MEMBERS = """
             record Bill(String id, boolean paid) { public boolean equals(Object o) { return o instanceof Bill b && b.id.equals(id); }

@@ -199,7 +199,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void oneThatFitsOnlyThePresentFormIsReadAsThat() {
+    void aRecordThatFitsOnlyThePresentFormIsReadAsThat() {
         switchAt(100, CENTS.replace("Euros(long amount", "Euros(long euros").replace("old.amount", "old.euros"));
         bench.ask(object, "keep", new Quote(500));
 
@@ -226,7 +226,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void oneThatCameAsAResultIsMigrated() {
+    void aRecordThatCameAsAResultIsMigrated() {
         bench.ask(object, "keepResult", oldQuote());
         switchAt(100, RENAMED);
 
@@ -270,7 +270,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void oneThatAVatGaveToAConstructorIsMigrated() {
+    void aRecordThatAVatGaveToAConstructorIsMigrated() {
         long holder = bench.construct("app.A", blueprintAt(V5));
         switchAt(100, CENTS);
 
@@ -278,7 +278,7 @@ class UntypedRecordsTest {
     }
 
     @Test
-    void oneThatAClientGaveToAConstructorIsMigrated() {
+    void aRecordThatAClientGaveToAConstructorIsMigrated() {
         switchAt(50, MAKER);
         long holder =
                 bench.construct("app.A", Values.construction(Order.CONSTRUCTOR, List.of(euros(5)), bench.scope()));

@@ -28,7 +28,7 @@ class NarrowExportTest {
     }
 
     @Test
-    void itCanBeCalledAndANewObjectHasOnlyTheNarrowInterface() {
+    void aNarrowReferenceCanBeCalledAndANewObjectHasOnlyTheNarrowInterface() {
         Bench bench = bench("viewer.balance(); return export(Viewer.class, new App());");
         long viewer =
                 References.handleOf(bench.ask(bench.create("app.App"), "share")).name();

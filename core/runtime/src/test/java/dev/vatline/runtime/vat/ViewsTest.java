@@ -141,7 +141,7 @@ class ViewsTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"order", "copy"})
-    void orInANewObject(String copying) {
+    void aPartOfAListThatHasBeenCopiedCanGoInANewObject(String copying) {
         assertThat(bench.ask(shop, "run", copying + " child")).isEqualTo("done");
     }
 
@@ -206,7 +206,7 @@ class ViewsTest {
     }
 
     @Test
-    void evenIfItsMakerSavesAPartOfSomeOtherList() {
+    void aNewObjectCanHaveAPartOfAListThoughItsMakerSavesAPartOfAnother() {
         assertThat(bench.ask(shop, "run", "partOfACopy childWithQueue")).isEqualTo("done");
     }
 

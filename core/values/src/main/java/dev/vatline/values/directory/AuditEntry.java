@@ -23,7 +23,7 @@ public record AuditEntry(long timeMillis, String who, String action, String subj
     /** The name of a host's table of {@linkplain AuditRetention.Share shares}. */
     public static final String SHARES_TABLE = "auditShares";
 
-    /** Tells it from others of the same time, whatever its outcome. It has 32 bits. */
+    /** A hash of 32 bits, whatever its outcome. Others of the same time may share it. */
     public long number() {
         return Integer.toUnsignedLong(List.of(who, action, subject, detail).hashCode());
     }

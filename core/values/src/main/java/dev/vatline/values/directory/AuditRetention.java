@@ -33,6 +33,11 @@ public record AuditRetention(Store store) {
             return new Key(timeMillis, id + 1);
         }
 
+        /** Counts on in the id's lower 32 bits alone, since the others may name a kernel. */
+        private Key nextNumber() {
+            return new Key(timeMillis, (id >>> Integer.SIZE << Integer.SIZE) | Integer.toUnsignedLong((int) id + 1));
+        }
+
         public boolean isBefore(Key other) {
             return timeMillis == other.timeMillis ? id < other.id : timeMillis < other.timeMillis;
         }
@@ -95,6 +100,27 @@ public record AuditRetention(Store store) {
         return ("this holder's entries of `%s` have filled their %d MiB of the audit log. Each makes room once it is %d days old."
                         + " To go on now, use a token of another holder: see `vatline token create --help`")
                 .formatted(action, limitOf(action) >> 20, RECENT.toDays());
+    }
+
+    /**
+     * Where an entry belongs that is filed by its {@linkplain AuditEntry#number number}. Others of its millisecond may have the
+     * same number, so it passes over their keys.
+     */
+    public Key keyFor(Key numbered, AuditEntry entry) {
+        Key key = numbered;
+        while (isTakenByAnother(key, entry)) {
+            key = key.nextNumber();
+        }
+        return key;
+    }
+
+    /** A note has the key of the last entry that it stands for, which may be this one. */
+    private boolean isTakenByAnother(Key key, AuditEntry entry) {
+        Line there = store.firstFrom(key);
+        return there != null
+                && there.key.equals(key)
+                && !there.entry.action().equals(DROPPED)
+                && !there.entry.ending("").equals(entry.ending(""));
     }
 
     /** It pushes nothing recent out, even if there is no room. Adding under a key again only replaces its entry. */

@@ -10,14 +10,11 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.SavedNames;
 import dev.vatline.values.Scope;
-import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
-import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The directory as a vat or a client uses it: by calls on the host of its own kernel. */
 public final class HostDirectory implements Directory {
@@ -74,15 +71,6 @@ public final class HostDirectory implements Directory {
     /** See {@link FrontDesk#claimSession}. */
     public Promise<Integer> claimSession(String name) {
         return desk.claimSession(name);
-    }
-
-    /** The name that a message to a host looks up, or null if it is another request. */
-    public static @Nullable String nameLookedUpBy(Value message) {
-        try {
-            return Values.methodOf(message).equals("lookup") ? Values.firstTextOf(message) : null;
-        } catch (ValueException noName) {
-            return null;
-        }
     }
 
     /** For administration. It can be called, but not passed. */

@@ -8,7 +8,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One lane of one service. A caller has one reference for it at a time: see journal/lanes.md. */
+/** One lane of one service. A caller has one reference for it at a time: see journal/design/lanes.md. */
 public record LaneName(String service, String lane) {
     /**
      * A caller's runtime sends this behind its calls on a lane, and keeps the reference until the answer. That comes once the

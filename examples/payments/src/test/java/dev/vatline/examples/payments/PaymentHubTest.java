@@ -24,9 +24,11 @@ import java.util.stream.Stream;
 import org.iban4j.Iban;
 import org.joda.money.Money;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class PaymentHubTest {
     private static final Path CLASSES = Path.of("target/classes");
     private static final Iban ANN = Iban.valueOf("DE89370400440532013000");

@@ -31,7 +31,7 @@ class ReplySpoolTest {
     }
 
     @Test
-    void itIsReadThoughNoFileCanBeMade() throws Exception {
+    void aReplyIsReadThoughNoFileCanBeMade() throws Exception {
         var spool = new ReplySpool(folder.resolve("missing"));
 
         assertThat(spool.read(new ByteArrayInputStream(reply), MOST_BYTES, room))

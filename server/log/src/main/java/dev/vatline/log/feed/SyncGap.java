@@ -7,7 +7,7 @@ import dev.vatline.log.raft.Timing;
 /**
  * Lets a busy leader's batches share their syncs and packets. New entries wait, unwritten and unsent, until a gap has passed
  * since the last ones left. The gap grows with the time for which syncs queue, since a crowded disk is quicker with fewer. They wait only for a timer, so to everything else this looks like a slower disk and network. See
- * journal/sharing-syncs.md.
+ * journal/design/sharing-syncs.md.
  */
 public final class SyncGap {
     /** A gap that usually has fewer entries than this would delay them all, and save hardly a sync. */

@@ -1,2 +1,11 @@
-/** When a leader sends each follower its entries, and the snapshots for followers that need more than the log has. */
+/**
+ * When a leader sends each follower its entries, and the snapshots for followers that need more than the log has.
+ *
+ * <p>Always true here:
+ *
+ * <ul>
+ *   <li>Nothing here can affect safety: it decides only when entries travel.
+ *   <li>A snapshot is written into a checkpoint of its own, so one that is cut short leaves the replica's rows as they were.
+ * </ul>
+ */
 package dev.vatline.log.feed;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param replaced the voter whose place the last voter is taking, or {@link Raft#NOBODY}. Those two share one vote, which
  *     needs both. So a majority is one of the old voters and also of the new, and the others can do without the two.
  * @param isFixed whether there are six votes, and will be until an entry without this mark has committed. Any two majorities then
- *     share two voters, so one of those may have forgotten. See journal/six-replicas.md.
+ *     share two voters, so one of those may have forgotten. See journal/design/six-replicas.md.
  * @param isGrowing whether three voters have just become five. A majority must then be one of the first three as well. One at a time
  *     they would pass through four votes, which cannot outlive a region that has two.
  */

@@ -54,9 +54,18 @@ public sealed interface Message {
      * @param token what a {@link Release} must quote
      * @param syncMillis how long its last sync took
      * @param answers how often it has answered a rejoin check since it opened
+     * @param opening see {@link dev.vatline.log.Attendance.Presence#opening}. Release 0.5.0 must be sent {@link #NO_OPENING}.
      */
-    record Readiness(boolean canLead, Fitness fitness, long mapVersion, long token, long syncMillis, long answers) {
-        public static final Readiness UNKNOWN = new Readiness(false, Fitness.USUAL, 0, 0, 0, 0);
+    record Readiness(
+            boolean canLead,
+            Fitness fitness,
+            long mapVersion,
+            long token,
+            long syncMillis,
+            long answers,
+            long opening) {
+        public static final long NO_OPENING = 0;
+        public static final Readiness UNKNOWN = new Readiness(false, Fitness.USUAL, 0, 0, 0, 0, NO_OPENING);
 
         /** Whether this follower has restarted, or has answered one that did. */
         boolean showsRestartSince(Readiness earlier) {

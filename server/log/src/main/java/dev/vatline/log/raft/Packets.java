@@ -41,16 +41,9 @@ public final class Packets {
             case ForwardedAppend(int leader, Append append) ->
                 encode(append, start(14).number(leader));
             case Appended(int term, int epoch, long matched, long synced, Readiness readiness) ->
-                start(1).number(term)
-                        .number(epoch)
-                        .number(matched)
-                        .number(synced)
-                        .flag(readiness.canLead())
-                        .choice(readiness.fitness())
-                        .number(readiness.mapVersion())
-                        .number(readiness.token())
-                        .number(readiness.syncMillis())
-                        .number(readiness.answers());
+                encode(
+                        readiness,
+                        start(1).number(term).number(epoch).number(matched).number(synced));
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case VoteRequest(int term, Round round, LogPosition last) ->
@@ -104,14 +97,7 @@ public final class Packets {
         }
         return switch (first & 0xF) {
             case 0 -> decodeAppend(in);
-            case 1 ->
-                new Appended(
-                        in.count(),
-                        in.count(),
-                        index(in),
-                        index(in),
-                        new Readiness(
-                                in.flag(), in.choice(FITNESSES), in.number(), in.number(), in.amount(), in.amount()));
+            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), decodeReadiness(in));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case VOTE_REQUEST -> new VoteRequest(in.count(), in.choice(Round.values()), LogPosition.decode(in));
             case 4 -> new VoteResponse(in.count(), in.flag(), in.flag());
@@ -129,6 +115,27 @@ public final class Packets {
             case 14 -> new ForwardedAppend(in.count(), decodeAppend(in));
             default -> throw Decoder.unknown("replica's packet", first);
         };
+    }
+
+    private static Encoder encode(Readiness readiness, Encoder out) {
+        out.flag(readiness.canLead())
+                .choice(readiness.fitness())
+                .number(readiness.mapVersion())
+                .number(readiness.token())
+                .number(readiness.syncMillis())
+                .number(readiness.answers());
+        return readiness.opening() == Readiness.NO_OPENING ? out : out.number(readiness.opening());
+    }
+
+    private static Readiness decodeReadiness(Decoder in) {
+        return new Readiness(
+                in.flag(),
+                in.choice(FITNESSES),
+                in.number(),
+                in.number(),
+                in.amount(),
+                in.amount(),
+                in.remaining() == 0 ? Readiness.NO_OPENING : in.number());
     }
 
     private static Encoder encode(Append append, Encoder out) {

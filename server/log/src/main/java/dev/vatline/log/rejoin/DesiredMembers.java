@@ -17,7 +17,10 @@ public final class DesiredMembers {
     private List<String> regions = List.of();
     private int preferredLeader = Replica.NOBODY;
     private BooleanSupplier mayServe = () -> true;
+    private BooleanSupplier takesAttendance = () -> false;
     private Supplier<Fitness> fitness = () -> Fitness.USUAL;
+    private BooleanSupplier isBehind = () -> false;
+    private BooleanSupplier hasSlack = () -> true;
     private long mapVersion;
     private long syncGapNanos;
     private boolean mayFound = true;
@@ -121,6 +124,15 @@ public final class DesiredMembers {
         mayCommitInOneRegion = may;
     }
 
+    public boolean takesAttendance() {
+        return takesAttendance.getAsBoolean();
+    }
+
+    /** States whether followers tell their leader of their restarts, which release 0.5.0 cannot read. */
+    public void setTakesAttendance(BooleanSupplier takes) {
+        takesAttendance = takes;
+    }
+
     public boolean mayFound() {
         return mayFound && !hasBegun;
     }
@@ -187,6 +199,22 @@ public final class DesiredMembers {
 
     public void setFitness(Supplier<Fitness> current) {
         fitness = current;
+    }
+
+    /** What it tells its leader. A replica of a spread group is steady only if it also has the time to lead. */
+    public Fitness offeredFitness() {
+        Fitness own = fitness();
+        return own == Fitness.STEADY && !hasSlack.getAsBoolean() && spanRegions(members) ? Fitness.USUAL : own;
+    }
+
+    /** Whether it leads, and its work has long been waiting. */
+    public boolean isBehind() {
+        return isBehind.getAsBoolean();
+    }
+
+    public void setLoad(BooleanSupplier isBehind, BooleanSupplier hasSlack) {
+        this.isBehind = isBehind;
+        this.hasSlack = hasSlack;
     }
 
     /** Whether its node would use the leadership. If not, any fit voter is a better leader. */

@@ -12,7 +12,7 @@ import java.util.Set;
 /**
  * The arithmetic of an override, for any count of replicas. Most replicas must take part, so that two sides of a cut cannot both go
  * on. Nothing is lost if every quorum that can have committed includes a sound replica. An old disk looks sound, as it does at the
- * gate. See journal/overrides.md.
+ * gate. See journal/design/overrides.md.
  *
  * @param replicas how many the group is meant to have
  * @param holders those and, during a move, the ones that it is leaving

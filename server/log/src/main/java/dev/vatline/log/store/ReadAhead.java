@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers point reads from runs of rows that were read in one sweep. Names and queue positions count up, so rows that
+ * Answers point reads and short scans from runs of rows that were read in one sweep. Names and queue positions count up, so rows that
  * went to disk together are mostly wanted again together, and a row in a sweep costs a tenth of a point read.
  *
  * <p>Sweeps pay for themselves. Each space has a credit, which grows when a run saves a read and is spent on sweeps. A
@@ -59,6 +60,15 @@ final class ReadAhead {
         int indexOf(byte[] key) {
             return Arrays.binarySearch(keys, key, Arrays::compareUnsigned);
         }
+
+        int countBefore(byte[] key) {
+            int index = indexOf(key);
+            return index < 0 ? -index - 1 : index;
+        }
+
+        boolean reaches(byte[] key) {
+            return Arrays.compareUnsigned(keys[keys.length - 1], key) >= 0;
+        }
     }
 
     private final Source source;
@@ -78,29 +88,22 @@ final class ReadAhead {
     }
 
     synchronized byte @Nullable [] get(byte[] key) {
-        int space = key.length == 0 ? 0 : key[0] & 0xFF;
-        Map.Entry<byte[], Run> before = runs.floorEntry(key);
-        if (before != null) {
-            Run run = before.getValue();
-            int index = run.indexOf(key);
-            if (-index <= run.keys.length) {
-                credits[space] = Math.min(MOST_CREDIT, credits[space] + SAVED_READ);
-                return index < 0 ? null : run.values[index];
-            }
+        Run run = runOver(key, key);
+        if (run == null) {
+            return source.get(key);
         }
-        credits[space] += TRICKLE;
-        int limit = Math.min(MOST_ROWS, (credits[space] - SEEK_COST) / ROW_COST);
-        if (limit >= LEAST_ROWS) {
-            credits[space] -= SEEK_COST + limit * ROW_COST;
-            List<Row> rows = source.sweep(key, limit);
-            if (!rows.isEmpty()) {
-                keep(new Run(key, rows), limit == LEAST_ROWS);
-                return Arrays.equals(rows.getFirst().key(), key)
-                        ? rows.getFirst().value()
-                        : null;
-            }
-        }
-        return source.get(key);
+        int index = run.indexOf(key);
+        return index < 0 ? null : run.values[index];
+    }
+
+    /** The rows with {@code from <= key < to}, or null unless one run has them all. */
+    synchronized @Nullable List<Row> scan(byte[] from, byte[] to) {
+        Run run = runOver(from, to);
+        return run == null
+                ? null
+                : IntStream.range(run.countBefore(from), run.countBefore(to))
+                        .mapToObj(index -> new Row(run.keys[index], run.values[index]))
+                        .toList();
     }
 
     /** Must follow each change to the source, before anyone relies on seeing that change. */
@@ -109,6 +112,29 @@ final class ReadAhead {
         oldestFirst.clear();
         trials.clear();
         heapBytes = 0;
+    }
+
+    /** A run that reaches from one key to another, if there is one or the space's credit pays for one. */
+    private @Nullable Run runOver(byte[] first, byte[] last) {
+        int space = first.length == 0 ? 0 : first[0] & 0xFF;
+        Map.Entry<byte[], Run> before = runs.floorEntry(first);
+        if (before != null && before.getValue().reaches(last)) {
+            credits[space] = Math.min(MOST_CREDIT, credits[space] + SAVED_READ);
+            return before.getValue();
+        }
+        credits[space] += TRICKLE;
+        int limit = Math.min(MOST_ROWS, (credits[space] - SEEK_COST) / ROW_COST);
+        if (limit < LEAST_ROWS) {
+            return null;
+        }
+        credits[space] -= SEEK_COST + limit * ROW_COST;
+        List<Row> rows = source.sweep(first, limit);
+        if (rows.isEmpty()) {
+            return null;
+        }
+        Run run = new Run(first, rows);
+        keep(run, limit == LEAST_ROWS);
+        return run.reaches(last) ? run : null;
     }
 
     private void keep(Run run, boolean isTrial) {

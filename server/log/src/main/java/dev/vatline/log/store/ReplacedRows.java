@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a leader's undecided batches have replaced in the layer being written. With these a leader that must start over takes
  * back just those batches, where it would otherwise apply all of its log since the checkpoint again. They are only in memory,
- * and noting them reads no disk. See journal/starting-over.md.
+ * and noting them reads no disk. See journal/design/starting-over.md.
  */
 public final class ReplacedRows {
     /** Past this it gives up on the batches so far, and a leader that stops soon after goes back to its checkpoint. */

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,16 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
+    private record ListCursor(Iterator<Row> rows) implements Cursor {
+        @Override
+        public @Nullable Row next() {
+            return rows.hasNext() ? rows.next() : null;
+        }
+
+        @Override
+        public void close() {}
+    }
+
     private final RealDisk folder;
     private final Options options;
     private final RocksDB database;
@@ -73,6 +84,7 @@ final class RocksCheckpoint implements Checkpoint {
     private final ReadTimes times = new ReadTimes();
     private final Reads reads = new Reads();
     private final ReadAhead readAhead = new ReadAhead(reads, READ_AHEAD_BYTES);
+    private final FetchedRows fetched = new FetchedRows(READ_AHEAD_BYTES);
     private final FewKeys fewKeys = new FewKeys();
     private final Garbage garbage = new Garbage();
     private boolean isSurveyed;
@@ -197,11 +209,21 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+        FetchedRows.Fetched row = fetched.find(key);
+        if (row != null) {
+            return row.value();
+        }
         return !isSurveyed || fewKeys.mayHave(space(key), key) ? readAhead.get(key) : null;
     }
 
     @Override
     public Cursor scan(byte[] from, byte[] to, boolean descending) {
+        boolean mayBeSwept = !descending && Arrays.compareUnsigned(to, RowPieces.FIRST_KEY) <= 0;
+        List<Row> swept = mayBeSwept ? readAhead.scan(from, to) : null;
+        return swept == null ? scanTables(from, to, descending) : new ListCursor(swept.iterator());
+    }
+
+    private Cursor scanTables(byte[] from, byte[] to, boolean descending) {
         return new RocksCursor(folder, database, new ReadOptions(), from, to, descending, times);
     }
 
@@ -218,17 +240,17 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public boolean isCached(Read read) {
-        return new CachedBlocks(database).isCached(read);
+        return (read.to() == null && fetched.find(read.from()) != null) || new CachedBlocks(database).isCached(read);
     }
 
     @Override
     public void cache(Read read) {
         byte[] to = read.to();
         if (to == null) {
-            var _ = reads.get(read.from());
+            fetched.fetch(read.from(), reads::get);
             return;
         }
-        try (Cursor cursor = scan(read.from(), to, read.descending())) {
+        try (Cursor cursor = scanTables(read.from(), to, read.descending())) {
             long bytes = 0;
             Row row = cursor.next();
             for (int count = 1; row != null && count < read.limit() && bytes < Limits.PAGE_BYTES; count++) {
@@ -260,6 +282,7 @@ final class RocksCheckpoint implements Checkpoint {
             }
             ingest(files);
             readAhead.forget();
+            fetched.forget();
             changes.stream()
                     .filter(change -> change.value() == null)
                     .forEach(gone -> fewKeys.remove(space(gone), gone.key()));
@@ -450,7 +473,7 @@ final class RocksCheckpoint implements Checkpoint {
 
         /** Starts again, since a write may have come after the first piece was read. */
         private byte @Nullable [] getWhole(byte[] key) {
-            try (Cursor cursor = scan(key, Arrays.copyOf(key, key.length + 1), false)) {
+            try (Cursor cursor = scanTables(key, Arrays.copyOf(key, key.length + 1), false)) {
                 Row row = cursor.next();
                 return row == null ? null : row.value();
             }

@@ -32,10 +32,10 @@ public final class RocksCheckpoints implements Checkpoints {
 
     private static final int READ_BYTES = 256 << 10;
 
-    /** Compaction is by levels of small tables, so that it needs little room however many rows there are. See journal/checkpoints.md. */
+    /** Compaction is by levels of small tables, so that it needs little room however many rows there are. See journal/design/checkpoints.md. */
     private static final long TABLE_BYTES = 4 << 20;
 
-    /** Each deeper level has ten times the rows, in tables that are this many times as large. See journal/cold-reads.md. */
+    /** Each deeper level has ten times the rows, in tables that are this many times as large. See journal/design/cold-reads.md. */
     private static final int TABLE_GROWTH = 4;
 
     /** Each write spans nearly all keys, so all of the first level is written again every few checkpoints. */

@@ -17,7 +17,7 @@ import org.rocksdb.Snapshot;
 
 /**
  * Stores a large row in pieces. Whatever reads RocksDB's tables holds a block of each, outside the cache's bound, and a block is
- * as large as its largest row. See journal/rocksdb-memory.md.
+ * as large as its largest row. See journal/design/rocksdb-memory.md.
  *
  * <p>The first piece is under the row's own key. The row's size and its other pieces come after all other rows.
  */

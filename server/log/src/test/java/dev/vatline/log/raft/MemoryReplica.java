@@ -78,7 +78,8 @@ final class MemoryReplica implements Persistence, ElectionRules {
         if (!isStalled) {
             sync();
         }
-        raft.acknowledge(hasRoom, () -> new Readiness(raft.mayStand(), Fitness.USUAL, 0, 0, 0, 0));
+        raft.acknowledge(
+                hasRoom, () -> new Readiness(raft.mayStand(), Fitness.USUAL, 0, 0, 0, 0, Readiness.NO_OPENING));
         for (FollowerProgress follower : followers()) {
             while (follower.hasEntriesToSend()) {
                 follower.sendEntries(packetBytes);

@@ -29,7 +29,13 @@ final class PacketsTest {
                                     5,
                                     LogEntry.Kind.MEMBERS,
                                     MEMBERS.encode(new Encoder()).finish()))),
-            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2)),
+            new Message.Appended(
+                    5,
+                    2,
+                    302,
+                    301,
+                    new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2, Message.Readiness.NO_OPENING)),
+            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, Fitness.COLD, 12, -7, 3, 2, -77)),
             new Message.RoutedRelease(
                     3,
                     List.of(new Message.RoutedRelease.Stop(700, -9)),

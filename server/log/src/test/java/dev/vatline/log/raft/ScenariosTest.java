@@ -38,7 +38,7 @@ final class ScenariosTest {
             }
         }
         // Spares editing transcripts by hand. Off, since it overwrites what the test expects. Turn it on after a change
-        // that is meant, and read the diff. Its gain was not measured. See journal/raft.md.
+        // that is meant, and read the diff. Its gain was not measured. See journal/design/raft.md.
         if (Boolean.getBoolean("rewrite")) {
             Files.write(file, actual);
         }

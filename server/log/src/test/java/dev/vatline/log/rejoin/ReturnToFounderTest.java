@@ -20,7 +20,7 @@ class ReturnToFounderTest {
     private final DesiredMembers wishes = new DesiredMembers();
 
     @Test
-    void itFoundsTheGroupAtOnceIfNobodyElseHoldsIt() {
+    void anEmptyFounderFoundsTheGroupAtOnceIfNobodyElseHoldsIt() {
         wishes.setMembers(List.of(0));
         gate.ask(wishes);
 
@@ -28,7 +28,7 @@ class ReturnToFounderTest {
     }
 
     @Test
-    void itWaitsForTheMemberThatTheGroupIsMovingBackFrom() {
+    void anEmptyFounderWaitsForTheMemberThatTheGroupIsMovingBackFrom() {
         wishes.setMembers(List.of(0));
         wishes.setLeaving(List.of(1));
         gate.ask(wishes);
@@ -38,7 +38,7 @@ class ReturnToFounderTest {
     }
 
     @Test
-    void itsOldCopyCannotSetTheFloorOfTheMemberThatTookOver() {
+    void anEmptyFoundersOldCopyCannotSetTheFloorOfTheMemberThatTookOver() {
         LogPosition real = new LogPosition(20, 2);
         LogPosition ranAhead = new LogPosition(30, 5);
         Members moved = new Members(12, List.of(1), List.of());

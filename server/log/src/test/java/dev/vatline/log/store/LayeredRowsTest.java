@@ -25,11 +25,13 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a follower's store with a plain map, while its rows move between layers, resident pages and the disk. */
+@Tag("long")
 final class LayeredRowsTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final Mark ORIGIN = Mark.origin(List.of(0));

@@ -61,6 +61,30 @@ final class ReadAheadTest implements ReadAhead.Source {
         }
     }
 
+    @Test
+    void shortScansInOrderAreMostlyAnsweredFromSweepsAndRightly() {
+        sweepsStopShort = true;
+        int answered = 0;
+        for (int number = 0; number < KEYS + 100; number++) {
+            byte[] from = key(number);
+            byte[] to = key(number + random.nextInt(4));
+            List<Row> found = reader.scan(from, to);
+            if (found != null) {
+                answered++;
+                assertThat(found.stream().map(Row::key).toList())
+                        .containsExactlyElementsOf(rows.subMap(from, to).keySet());
+                found.forEach(row -> assertThat(row.value()).isEqualTo(rows.get(row.key())));
+            }
+            if (random.nextInt(500) == 0) {
+                rows.remove(key(number + 1));
+                rows.put(key(number + 2), key(random.nextInt()));
+                reader.forget();
+            }
+        }
+        assertThat(answered).isGreaterThan(KEYS * 9 / 10);
+        assertThat(visits).isLessThan(KEYS / 20);
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
         visits++;

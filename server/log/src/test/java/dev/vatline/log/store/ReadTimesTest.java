@@ -18,7 +18,7 @@ class ReadTimesTest {
     }
 
     @Test
-    void aFewLongReadsInEachSecondAreNot() {
+    void aFewLongReadsInEachSecondAreNotSlow() {
         read(10_000, 1000, 200_000);
         assertThat(times.areSlow(nowNanos)).isFalse();
     }

@@ -239,6 +239,38 @@ final class RocksCheckpointTest {
     }
 
     @Test
+    void rowsThatWereFetchedAreNotSeenAfterAWrite() {
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(folder.resolve("checkpoint")))) {
+            for (byte[] value : Arrays.asList(new byte[] {1}, null, new byte[] {2})) {
+                List<Written> written = rows(() -> value);
+                checkpoint.write(written);
+                assertThat(written).allMatch(row -> Arrays.equals(checkpoint.get(row.key()), value));
+                written.forEach(row -> checkpoint.cache(Read.of(row.key())));
+                assertThat(written).allMatch(row -> Arrays.equals(checkpoint.get(row.key()), value));
+            }
+        }
+    }
+
+    @Test
+    void shortScansInOrderSeeEachWriteWhateverTheSizeOfItsRows() {
+        byte[] large = new byte[RowPieces.PIECE_BYTES + 1];
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(folder.resolve("checkpoint")))) {
+            for (byte[] value : Arrays.asList(new byte[] {1}, large, new byte[] {2}, null, new byte[0])) {
+                checkpoint.write(rows(() -> value));
+                for (int scan = 0; scan < 600; scan++) {
+                    byte[] from = {1, (byte) (scan % 199)};
+                    try (Checkpoint.Cursor cursor =
+                            checkpoint.scan(from, new byte[] {1, (byte) (from[1] + 1)}, false)) {
+                        assertThat(Stream.generate(cursor::next).takeWhile(Objects::nonNull))
+                                .hasSize(value == null ? 0 : 1)
+                                .allMatch(row -> Arrays.equals(row.key(), from) && Arrays.equals(row.value(), value));
+                    }
+                }
+            }
+        }
+    }
+
+    @Test
     void aDraftThatWasNotUnlinkedIsNotWrittenOver() throws IOException {
         RealDisk disk = RealDisk.at(folder);
         try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {

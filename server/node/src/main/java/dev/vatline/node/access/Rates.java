@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
-/** Counts the calls of each holder that has a rate, for all threads of one node. Nothing is stored. See journal/rates.md. */
+/** Counts the calls of each holder that has a rate, for all threads of one node. Nothing is stored. See journal/design/rates.md. */
 public final class Rates {
     public static final int MOST_CALLS_PER_SECOND = 1_000_000;
 

@@ -426,7 +426,8 @@ public final class Health {
         return map.isBeingRetired(kernel) || (map.isReplaced(kernel) && vatsIn(kernel) > 0);
     }
 
-    private long vatsIn(int kernel) {
+    /** Zero while it has no leader. */
+    public long vatsIn(int kernel) {
         Lead lead = lead(kernel);
         Census census = lead == null ? null : lead.report().census();
         return census == null ? 0 : census.vats();

@@ -51,7 +51,8 @@ public record UpgradeProgress(AdminReply.Reports reports) {
     public Optional<String> notice() {
         int next = reports.clusterVersion() + 1;
         if (isMigrating()) {
-            return Optional.of("kernels are bringing their rows to version %d while they serve"
+            return Optional.of(("kernels are bringing their rows to version %d while they serve."
+                            + " That cannot end while a service is paused, or has a parked turn")
                     .formatted(reports.clusterVersion()));
         }
         if (reports.nodes().stream().allMatch(node -> node.versions().newest() < next)) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** From version 6, a batch that may die is {@linkplain TentativeBatches tentative}. See journal/final-marks.md. */
+/** From version 6, a batch that may die is {@linkplain TentativeBatches tentative}. See journal/design/final-marks.md. */
 final class MarkedLog implements BatchLog {
     private final Leadership log;
     private final TentativeBatches tentative;

@@ -21,8 +21,7 @@ final class Notary {
     /** The first byte of its rows among the keepers'. */
     private static final byte ROWS = 16;
 
-    /** @param challenge names this leadership, which began after any loss that it knows of */
-    private record Office(Leadership log, DoubtedKernels doubts, long challenge) {}
+    private record Office(Leadership log, DoubtedKernels doubts) {}
 
     private final Loop loop;
     private final Self self;
@@ -42,7 +41,7 @@ final class Notary {
         granted = leadership;
         loop.execute(() -> {
             if (leadership.equals(granted)) {
-                office = new Office(leadership, doubts, loop.wallMillis());
+                office = new Office(leadership, doubts);
             }
         });
     }
@@ -57,7 +56,7 @@ final class Notary {
         int kernel = aborted.kernel();
         if (office != null && kernel < self.map().kernels().size() && !self.isAbandoned(kernel)) {
             save(office.log, aborted);
-            Optional<Long> challenge = Optional.of(office.challenge);
+            Optional<Long> challenge = Optional.of(office.doubts.challenge());
             if (testimony.inReplyTo().equals(challenge)) {
                 office.doubts.clear(kernel);
             }

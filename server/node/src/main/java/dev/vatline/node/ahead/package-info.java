@@ -19,6 +19,7 @@
  *   <li>A batch can be taken back until its leader, or a later one, has logged that it will not die.
  *   <li>Only a confirmed leader decides a need on a kernel that is gone. A follower goes by fates, and by its log.
  *   <li>The map answers for an abandoned kernel's batch only if it cannot have lost word of it, or an operator says to.
+ *   <li>A leader that has heard of the map's doubt sends nothing early until it has ended that.
  *   <li>A leader sends early only under a flag that is final, and a successor that finds the flag tells the map first.
  * </ul>
  */

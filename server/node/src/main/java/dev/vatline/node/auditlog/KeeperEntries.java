@@ -42,7 +42,8 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
         add(new AuditRetention.Key(entry.timeMillis(), entry.number()), entry);
     }
 
-    void add(AuditRetention.Key key, AuditEntry entry) {
+    void add(AuditRetention.Key numbered, AuditEntry entry) {
+        AuditRetention.Key key = new AuditRetention(this).keyFor(numbered, entry);
         if (space == SPACE) {
             new AuditRetention(this).add(key, entry);
         } else {
@@ -70,6 +71,9 @@ public record KeeperEntries(Rows rows, byte space, byte sharesSpace) implements 
                                         nextId(found.getFirst().key().id(), entry.number())),
                                 1))
                 .map(List::getFirst)
+                .flatMap(line -> (int) line.key().id() == (int) entry.number()
+                        ? scan(new AuditRetention(this).keyFor(line.key(), entry), 1).stream()
+                        : Stream.of(line))
                 .filter(line -> line.entry().ending("").equals(entry.ending("")));
     }
 

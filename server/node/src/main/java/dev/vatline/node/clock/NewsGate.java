@@ -7,7 +7,7 @@ import java.util.Queue;
 /**
  * Keeps clients' packets from a kernel until the time has been confirmed after they came, so that they put it in no doubt. One that
  * went straight in would make the turns that use time wait, there and in every kernel that it then sent a packet. One question
- * covers all the packets that came before it. See journal/confirming-input.md.
+ * covers all the packets that came before it. See journal/design/confirming-input.md.
  */
 final class NewsGate {
     /** Packets wait twice as long as answers have lately taken, but no less than this, and no longer than a prompt answer can take. */

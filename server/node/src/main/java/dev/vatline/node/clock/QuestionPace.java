@@ -8,7 +8,7 @@ import java.util.TreeSet;
 /**
  * Spaces the questions of a node in a large region, where each goes to many neighbours. Slow answers there usually mean that the
  * machines are busy, and more questions would make them slower still. So every wait follows how long answers take. It only delays
- * questions, and never decides which answers are enough. See journal/wide-load.md.
+ * questions, and never decides which answers are enough. See journal/measurements/wide-load.md.
  */
 final class QuestionPace {
     private static final int GAP_ANSWERS = 4;

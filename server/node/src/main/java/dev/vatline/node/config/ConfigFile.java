@@ -102,7 +102,8 @@ public final class ConfigFile {
                 : Layout.kernelsFor(
                         cores,
                         Runtime.getRuntime().maxMemory(),
-                        founding.map().nodes().size());
+                        founding.map().nodes().size(),
+                        founding.layout().spansRegions() && !hasEarlierKernels(cluster(top)));
         Section tls = top.section("tls", "authority", "certificate", "key");
         Address listen = founder == null || top.has("listen") ? top.address("listen") : founder.address();
         return new NodeConfig(
@@ -113,17 +114,18 @@ public final class ConfigFile {
                 top.number("threads", Math.min(cores, kernels), 1, MAX_THREADS),
                 // Takes 2 to 4 ms off a busy hop, for up to a third more processor time. Off on small machines, which
                 // have no such time to spare. Turn it on after a change to `spread`. See
-                // journal/loops-for-followers.md.
+                // journal/design/loops-for-followers.md.
                 top.flag("separate_followers", founding.layout().spansRegions() && cores >= CORES_FOR_FOLLOWERS),
                 // Lets `deploy --trusted` run code that the isolation checks refuse. It gains no speed. Off, since any
                 // administrator could then read this node's keys and files. Turn it on only for your own code that
-                // cannot pass those checks. See journal/trusted-programs.md.
+                // cannot pass those checks. See journal/design/trusted-programs.md.
                 top.flag("allow_trusted", false),
                 // Keeps a copy of a cluster from repeating its calls to the outside. Off, since no HTTP service is then
-                // served. Turn it on to try a backup, as a local restore does. See journal/trial-restores.md.
+                // served. Turn it on to try a backup, as a local restore does. See journal/design/trial-restores.md.
                 top.has("hold_posts") ? Optional.of(top.flag("hold_posts", false)) : Optional.empty(),
                 // Injects delay, loss and partitions, so that one machine can stand in for regions: 80 ms measured
-                // 80.13. Off, since it only harms real traffic. Turn it on for tests. See journal/injected-faults.md.
+                // 80.13. Off, since it only harms real traffic. Turn it on for tests. See
+                // journal/design/injected-faults.md.
                 top.has("conditions") ? top.path("conditions") : null,
                 new NodeConfig.TlsFiles(
                         tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
@@ -136,6 +138,11 @@ public final class ConfigFile {
                 isDevelopment(cluster(top)),
                 tuning(top).withKernels(kernels),
                 tuningSection(top).millis("collect_cycles", Duration.ofHours(1).toMillis(), 1000));
+    }
+
+    /** Kernels are never merged, so such a cluster's nodes keep the threads and the limits for the larger number. */
+    private static boolean hasEarlierKernels(Section cluster) {
+        return cluster.has("admin_token_sha256") || cluster.has("restored");
     }
 
     private static TomlParseResult parse(Path file) {
@@ -194,7 +201,7 @@ public final class ConfigFile {
                 // Sampling shows where untraced requests spend their time, and a collector keeps the spans. That gain
                 // was not measured. Both are off, since a span costs about 7 µs, up to 1.5% of a core for each loop,
                 // and only the operator knows a collector. Turn them on to explain slow chains. See
-                // journal/monitoring.md.
+                // journal/design/monitoring.md.
                 tracing.number("one_in", 0, 0, Integer.MAX_VALUE),
                 tracing.has("collector") ? collector(tracing) : null,
                 authorization);
@@ -233,7 +240,7 @@ public final class ConfigFile {
 
     // Allows one replica, so that one machine can be a cluster. Off, since a lost or old disk then loses confirmed
     // calls.
-    // Turn it on for data that you can do without. See journal/counts-of-replicas.md.
+    // Turn it on for data that you can do without. See journal/design/counts-of-replicas.md.
     private static boolean isDevelopment(Section cluster) {
         return cluster.flag("development", false);
     }
@@ -280,12 +287,12 @@ public final class ConfigFile {
         Layout layout = new Layout(
                 // Six outlive any two machines with no operator. Three are the default, since six take twice the disk
                 // and more
-                // processor time. Choose six for a cluster that holds money. See journal/six-replicas.md.
+                // processor time. Choose six for a cluster that holds money. See journal/design/six-replicas.md.
                 cluster.number("replicas", 3, 1, 6),
                 // With "spread", a destroyed region loses no confirmed call. It is off unless named, since it needs
                 // three regions and 20 to 40% more processor time, and saved() then takes a round trip between regions.
-                // Turn it on if no call may be lost with a region. See journal/regions.md and
-                // journal/changing-placement.md.
+                // Turn it on if no call may be lost with a region. See journal/design/regions.md and
+                // journal/design/changing-placement.md.
                 cluster.choice("placement", Placement.CHOICES),
                 cluster.number("kernels_per_node", 1, 1, Layout.MAX_KERNELS_PER_NODE));
         if (!Layout.COUNTS.contains(layout.replicas())) {
@@ -407,7 +414,8 @@ public final class ConfigFile {
                 .withBalancing(section.flag("balance", usual.balances()))
                 // Keeps now() and timers right though a whole region is suspended and sees no sign of it. Off, since a
                 // turn that uses time then waits a round trip between regions, and stops while its region is cut off.
-                // Turn it on if a region's machines can be suspended together. See journal/clocks-of-a-region.md.
+                // Turn it on if a region's machines can be suspended together. See
+                // journal/design/clocks-of-a-region.md.
                 .withOtherRegionsConfirmingTime(
                         section.flag("other_regions_confirm_time", usual.otherRegionsConfirmTime()))
                 .withSyncGapMillis(

@@ -30,10 +30,10 @@ public final class SpeedProbe {
     private long computeNanos;
     private boolean isStopped;
 
-    public SpeedProbe(Loop loop, Cpu cpu) {
+    public SpeedProbe(Loop loop, Cpu cpu, Backlogs backlogs) {
         this.loop = loop;
         this.cpu = cpu;
-        stalls = new StallWatch(loop, cpu);
+        stalls = new StallWatch(loop, cpu, backlogs);
         sinceNanos = loop.steadyNanos();
     }
 

@@ -24,12 +24,20 @@ final class StallWatch {
     private static final long UNSTEADY_MILLIS = 110;
 
     private static final double SLOW_SHARE = 0.33;
+
+    /** This much is slow too once a kernel has fallen behind, and for as long as that verdict stands. */
+    private static final double STARVED_SHARE = 0.15;
+
     /** A verdict stands this long. A node that is slow only while it leads would go back and forth, so it doubles for that one. */
     private static final long FIRST_HOLD_MILLIS = 10_000;
 
     private static final long LAST_HOLD_MILLIS = 320_000;
 
+    /** A backlog takes a while to grow again, so a relapse can come this long after a verdict has ended. */
+    private static final long BACKLOG_RELAPSE_MILLIS = 60_000;
+
     private final Loop loop;
+    private final Backlogs backlogs;
     private final Cpu cpu;
     /** Until then the process is starting, and stalls itself. */
     private final long startedMillis;
@@ -39,8 +47,10 @@ final class StallWatch {
     private long slowUntilMillis;
     private long unsteadyUntilMillis;
     private boolean isTrying;
+    private boolean hasFallenBehind;
 
-    StallWatch(Loop loop, Cpu cpu) {
+    StallWatch(Loop loop, Cpu cpu, Backlogs backlogs) {
+        this.backlogs = backlogs;
         this.loop = loop;
         this.cpu = cpu;
         slowUntilMillis = loop.steadyMillis() - LAST_HOLD_MILLIS;
@@ -62,10 +72,12 @@ final class StallWatch {
 
     private void judge(double stalledShare, boolean isOwnLoad) {
         long nowMillis = loop.steadyMillis();
-        if (stalledShare >= SLOW_SHARE && !isOwnLoad) {
+        hasFallenBehind = backlogs.isPresent() || (hasFallenBehind && fitness == Fitness.SLOW);
+        if (stalledShare >= (hasFallenBehind ? STARVED_SHARE : SLOW_SHARE) && !isOwnLoad) {
             if (fitness != Fitness.SLOW) {
                 LOG.info("This machine stalls its node for {}% of the time", Math.round(100 * stalledShare));
-                boolean isRelapse = nowMillis - slowUntilMillis < FIRST_HOLD_MILLIS;
+                boolean isRelapse =
+                        nowMillis - slowUntilMillis < (hasFallenBehind ? BACKLOG_RELAPSE_MILLIS : FIRST_HOLD_MILLIS);
                 holdMillis = isRelapse ? Math.min(2 * holdMillis, LAST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
             }
             slowUntilMillis = nowMillis + holdMillis;

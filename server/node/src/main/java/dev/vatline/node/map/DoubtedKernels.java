@@ -3,12 +3,17 @@ package dev.vatline.node.map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
+import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.node.peer.AbortedBatches;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The kernels whose latest {@link AbortedBatches} may have been lost with the map's own commits. A list says nothing of its
@@ -20,6 +25,9 @@ public final class DoubtedKernels {
     private static final byte[] ROW = {16};
 
     private final Rows rows;
+    private final Loop loop;
+    private final Supplier<ClusterMap> map;
+    private final Continuity continuity;
     private final IntConsumer stopped;
     private final BitSet doubted = new BitSet();
 
@@ -29,9 +37,15 @@ public final class DoubtedKernels {
     /** The last term in which a leader looked for an override. */
     private int term;
 
+    private long challenge;
+
     /** @param stopped takes a kernel that has asked in vain, and so cannot open */
-    DoubtedKernels(Rows rows, IntConsumer stopped) {
-        this.rows = rows;
+    DoubtedKernels(Leadership leadership, Loop loop, Supplier<ClusterMap> map, IntConsumer stopped) {
+        this.loop = loop;
+        this.map = map;
+        rows = leadership.rows();
+        continuity = new Continuity(leadership, loop, this::doubtAll);
+        challenge = loop.wallMillis();
         this.stopped = stopped;
         byte[] saved = rows.get(ROW);
         if (saved != null) {
@@ -42,20 +56,32 @@ public final class DoubtedKernels {
         }
     }
 
-    /** @param wholeSinceTerm no override that followed this term has given up a commit */
-    void elected(int newTerm, int wholeSinceTerm, int kernels) {
-        if (Replica.isOverrideBetween(term, wholeSinceTerm)) {
-            doubted.set(0, kernels);
+    /** Any override counts as a loss, since the folders that it went on from may have been old. */
+    void elected(int newTerm, boolean hasNoPast) {
+        if (Replica.isOverrideBetween(term, newTerm)) {
+            doubtAll();
         }
         if (Replica.isOverrideBetween(0, newTerm)) {
             term = newTerm;
             save();
         }
+        continuity.elected(newTerm, hasNoPast, abandoned());
     }
 
-    void doubtAll(int kernels) {
-        doubted.set(0, kernels);
+    /** See {@link Continuity}. */
+    void review() {
+        continuity.review(abandoned());
+    }
+
+    void doubtAll() {
+        kernels().filter(kernel -> !continuity.covers(kernel)).forEach(doubted::set);
+        challenge = Math.max(challenge + 1, loop.wallMillis());
         save();
+    }
+
+    /** It was drawn after any loss that this leader knows of. */
+    public long challenge() {
+        return challenge;
     }
 
     void waive(List<Integer> abandoned) {
@@ -81,6 +107,9 @@ public final class DoubtedKernels {
      * @param ofTerm that of the batch in question. Release 0.5.0 names none.
      */
     public boolean mayAnswer(int asker, AbortedBatches list, Optional<Long> ofTerm) {
+        if (continuity.holdsBack(list.kernel())) {
+            return false;
+        }
         boolean isForgotten = ofTerm.filter(it -> it < list.firstTerm()).isPresent();
         boolean isListed = ofTerm.filter(it -> it < list.term()).isPresent();
         if (waived.get(list.kernel()) || (!isForgotten && (isListed || !contains(list.kernel())))) {
@@ -88,6 +117,14 @@ public final class DoubtedKernels {
         }
         stopped.accept(asker);
         return false;
+    }
+
+    private IntStream kernels() {
+        return IntStream.range(0, map.get().kernels().size());
+    }
+
+    private BitSet abandoned() {
+        return kernels().filter(map.get()::isAbandoned).collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     private void save() {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * The groups that have given up a node's replica, at an override that accepted loss, in the keepers' rows. Its folder may hold
- * another history of them, so it gets none of them again until an operator accepts a new folder. See journal/overrides.md.
+ * another history of them, so it gets none of them again until an operator accepts a new folder. See journal/design/overrides.md.
  */
 final class Expulsions {
     private static final byte ROWS = 31;

@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * The data folder that belongs to each node, in the keepers' rows. It is the first that the node shows, until an operator accepts
- * another: only an operator knows a replaced disk from a volume that is not mounted. See journal/folder-ids.md.
+ * another: only an operator knows a replaced disk from a volume that is not mounted. See journal/design/folder-ids.md.
  */
 final class FolderIds {
     private static final byte ROWS = 17;

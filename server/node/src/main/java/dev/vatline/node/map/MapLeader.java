@@ -129,7 +129,8 @@ public final class MapLeader {
         }
         folders = new FolderDoubts(committed.map(), records::hasBegun);
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis, folders);
-        doubts = new DoubtedKernels(leadership.rows(), kernel -> roll.setUndecided(kernel, loop.steadyMillis()));
+        doubts = new DoubtedKernels(
+                leadership, loop, () -> latest.map(), kernel -> roll.setUndecided(kernel, loop.steadyMillis()));
         this.widensMap = widensMap;
         expulsions = new Expulsions(leadership.rows(), roll);
         secondRegion = new SecondRegion(leadership, roll, outlet);
@@ -166,7 +167,7 @@ public final class MapLeader {
     void remind(byte[] begun) {
         if (records.lacksAny(begun)) {
             lost.suspect();
-            doubts.doubtAll(latest.map().kernels().size());
+            doubts.doubtAll();
             records.presumeBegun(latest.map().kernels().size());
             records.add(List.of(), begun);
             if (records.isNew()) {
@@ -179,10 +180,9 @@ public final class MapLeader {
      * Takes this leader's term.
      *
      * @param isFirst whether this process has known no earlier leader, so that every keeper may have started on an old folder
-     * @param wholeSinceTerm the term before the overrides that brought this leader, if they gave up no commit. Otherwise it is {@code term}.
      */
-    public void elected(int term, boolean isFirst, int wholeSinceTerm) {
-        doubts.elected(term, wholeSinceTerm, latest.map().kernels().size());
+    public void elected(int term, boolean isFirst) {
+        doubts.elected(term, records.isNew());
         mayBeOld = isFirst;
         lost.elected(term, isFirst && !records.isNew());
         // A group that has been overridden at some time, and has no records, may have lost them.
@@ -258,8 +258,10 @@ public final class MapLeader {
 
     PeerMessage.Counted answer(int node, long term, boolean isProven, Optional<Long> register) {
         List<Progress> held = new ArrayList<>();
+        boolean holdsDoubted = false;
         for (ReplicaSet seat : latest.map().kernels()) {
             boolean isHeld = seat.replicas().contains(node) || seat.leaving().contains(node);
+            holdsDoubted |= isHeld && doubts.contains(seat.kernel());
             boolean needsWitness = isAlone() && seat.replicas().contains(self.id());
             Progress progress = isHeld || needsWitness ? records.progress(seat.kernel()) : null;
             if (progress != null) {
@@ -276,7 +278,8 @@ public final class MapLeader {
                 held,
                 reporters.contains(node) ? Optional.of(!roll.hasNewFolder(node)) : Optional.empty(),
                 register,
-                roll.hasNewFolder(node) ? Optional.of(wholeMovesOpenTo(node)) : Optional.empty());
+                roll.hasNewFolder(node) ? Optional.of(wholeMovesOpenTo(node)) : Optional.empty(),
+                holdsDoubted ? Optional.of(doubts.challenge()) : Optional.empty());
     }
 
     /** Those whose other targets are mostly known to be on their own folders. One that this leader has not heard may not be. */
@@ -542,6 +545,7 @@ public final class MapLeader {
         refresh();
         summonAbsent();
         records.commit();
+        doubts.review();
         proveIfPossible();
         if (leadership.isBacklogged() || !roll.isComplete(latest.map()) || awaitsCopies()) {
             return;
@@ -642,7 +646,7 @@ public final class MapLeader {
             }
             latest = self.metadata();
             lost.suspect();
-            doubts.doubtAll(latest.map().kernels().size());
+            doubts.doubtAll();
             latest.changes().forEach(auditLog::add);
             records.presumeBegun(latest.map().kernels().size());
         }
@@ -672,6 +676,7 @@ public final class MapLeader {
         leadership.rows().put(ClusterMetadata.rowKey(), next.encode());
         leadership.commit(() -> {
             changes.committed(next);
+            doubts.review();
             outlet.publish(next);
             then.accept(next);
         });

@@ -273,12 +273,15 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                     List<Progress> held,
                     Optional<Boolean> isFolderAccepted,
                     Optional<Long> receipt,
-                    Optional<List<Integer>> mayArrive) -> {
-                self.setAllKeepersUp(hasAllKeepers);
-                if (term != keepersTerm || unansweredCheckIns > 1) {
+                    Optional<List<Integer>> mayArrive,
+                    Optional<Long> challenge) -> {
+                boolean isNewDoubt = challenge.isPresent() && !challenge.equals(self.keepersChallenge());
+                if (term != keepersTerm || isNewDoubt || unansweredCheckIns > 1) {
                     keepersTerm = term;
                     self.setKeepersEra(self.keepersEra() + 1);
                 }
+                self.setKeepersChallenge(challenge);
+                self.setAllKeepersUp(hasAllKeepers);
                 unansweredCheckIns = 0;
                 isMapSilent = false;
                 routes.heard(ClusterMetadata.KEEPERS, sender.node(), term);

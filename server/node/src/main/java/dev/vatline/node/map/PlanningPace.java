@@ -4,7 +4,7 @@ import dev.vatline.platform.wire.ClusterMap;
 
 /**
  * Lets a large cluster plan less often while it has nothing to change. A plan for 600 nodes takes 20 ms or more, on a loop that
- * also runs a kernel. See journal/six-hundred-machines.md.
+ * also runs a kernel. See journal/measurements/six-hundred-machines.md.
  */
 final class PlanningPace {
     /** Among 600 nodes that is one round of reports. Under 100, it is less than the usual gap between plans. */

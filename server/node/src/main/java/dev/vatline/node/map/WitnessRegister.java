@@ -19,7 +19,7 @@ import java.util.TreeSet;
 /**
  * Shows that the only keeper's folder is from before one of its witnesses joined, whatever has become of the map. The keeper saves
  * each witness here before it tells it so. One that was told so, and is not here, was told by a later state of this folder.
- * Only the first loop uses it. See journal/witness-registers.md.
+ * Only the first loop uses it. See journal/design/witness-registers.md.
  */
 final class WitnessRegister {
     private static final String FILE = "witnesses";

@@ -9,7 +9,7 @@ import java.util.List;
 public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     public static final int MAX_KERNELS_PER_NODE = 64;
 
-    /** How many replicas a kernel can have. Two stop when either does, and five outlive no more than three: see journal/six-replicas.md. */
+    /** How many replicas a kernel can have. Two stop when either does, and five outlive no more than three: see journal/design/six-replicas.md. */
     public static final List<Integer> COUNTS = List.of(1, 3, 6);
 
     private static final int MOST_KERNELS_UNASKED = 16;
@@ -18,9 +18,13 @@ public record Layout(int replicas, Placement placement, int kernelsPerNode) {
     /** Among more kernels than this, few calls share a packet, and the network needs as many cores as they do. */
     private static final int MANY_KERNELS = 64;
 
+    /** A spread kernel's packets also pass through its followers, and bring notices. See journal/design/kernels-for-cores.md. */
+    private static final int MANY_SPREAD_KERNELS = 32;
+
     /** How many kernels suit a machine among so many. A third of its cores go to syncs, checkpoints and the collector. */
-    public static int kernelsFor(int cores, long heapBytes, int nodes) {
-        int byCores = Math.clamp(MANY_KERNELS / nodes, cores / 3, cores * 2 / 3);
+    public static int kernelsFor(int cores, long heapBytes, int nodes, boolean areSpread) {
+        int many = areSpread ? MANY_SPREAD_KERNELS : MANY_KERNELS;
+        int byCores = Math.clamp(many / nodes, cores / 3, cores * 2 / 3);
         return Math.clamp(Math.min(byCores, heapBytes / HEAP_BYTES_PER_KERNEL), 1, MOST_KERNELS_UNASKED);
     }
 

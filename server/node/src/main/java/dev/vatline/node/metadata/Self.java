@@ -14,6 +14,7 @@ import dev.vatline.runtime.Topology;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -50,6 +51,7 @@ public final class Self implements Topology {
     private volatile Consumer<MetadataChange> callersRequest = _ -> {};
     private volatile boolean areAllKeepersUp;
     private volatile long keepersEra;
+    private volatile Optional<Long> keepersChallenge = Optional.empty();
     private volatile String configuredRegion = "";
     private Consumer<String> whenUnfit = _ -> {};
 
@@ -232,13 +234,22 @@ public final class Self implements Topology {
         areAllKeepersUp = areUp;
     }
 
-    /** Changes whenever the map answers after a silence or from another term, and so may have lost commits. */
+    /** Changes whenever the map answers after a silence or from another term, and so may have lost commits, or raises a doubt. */
     public long keepersEra() {
         return keepersEra;
     }
 
     public void setKeepersEra(long era) {
         keepersEra = era;
+    }
+
+    /** It is present while the map doubts the aborted batches of a kernel that this node holds. */
+    public Optional<Long> keepersChallenge() {
+        return keepersChallenge;
+    }
+
+    public void setKeepersChallenge(Optional<Long> challenge) {
+        keepersChallenge = challenge;
     }
 
     /** The version of the metadata that it would have after a crash. */

@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Who should lead each spread kernel while its own leader is away. Each has one deputy in another region, and the deputies of a
  * region's kernels are dealt evenly over the other regions' loops. Every node works that out from the map alone, so a failover needs
- * no word from the keepers. See journal/dealing-out-leaders.md.
+ * no word from the keepers. See journal/design/dealing-out-leaders.md.
  */
 public final class Succession {
     private static final int EVERY_LOOP = -1;

@@ -9,6 +9,7 @@ public final class ServingMigration {
     private final KernelDriver driver;
     private int begunVersion = Versions.OF_RELEASE.oldest();
     private int reachedVersion = begunVersion;
+    private boolean isRaising;
 
     public ServingMigration(GroupMigrator migrator, KernelDriver driver) {
         this.migrator = migrator;
@@ -18,6 +19,7 @@ public final class ServingMigration {
             driver.tell(kernel -> {
                 begunVersion = Math.max(begunVersion, kernel.version());
                 reachedVersion = Math.max(reachedVersion, kernel.version());
+                isRaising = kernel.isRaising();
             });
         }
     }
@@ -25,14 +27,20 @@ public final class ServingMigration {
     public void follow(int clusterVersion) {
         if (clusterVersion > begunVersion) {
             begunVersion = clusterVersion;
-            driver.tell(kernel -> kernel.raiseVersion(clusterVersion));
+            driver.tell(kernel -> {
+                kernel.raiseVersion(clusterVersion);
+                isRaising = kernel.isRaising();
+            });
             advance();
         }
     }
 
-    /** The version whose migrations have all committed. */
+    /** The version whose migrations have all committed, including the one that takes all kernels. */
     public int reachedVersion() {
-        return reachedVersion;
+        if (isRaising) {
+            driver.look(kernel -> isRaising = kernel.isRaising());
+        }
+        return isRaising ? Versions.OF_RELEASE.oldest() : reachedVersion;
     }
 
     private void advance() {

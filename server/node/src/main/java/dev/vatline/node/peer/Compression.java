@@ -11,7 +11,7 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * The shorter form that a log's packet has between regions, from version 6. It is one LZ4 block, so a packet needs no other to
- * be read. See journal/compressed-logs.md.
+ * be read. See journal/design/compressed-logs.md.
  */
 final class Compression {
     /** A smaller packet saves too few bytes to pay for the call. */

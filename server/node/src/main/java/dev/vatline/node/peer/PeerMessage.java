@@ -287,6 +287,7 @@ public sealed interface PeerMessage {
      * @param held what it remembers of the kernels that the receiver holds
      * @param register the only keeper's, if that lists the receiver as a witness
      * @param mayArrive the kernels that a receiver on a new folder may open though all their replicas are moving
+     * @param challenge the map's latest, if it doubts the {@link AbortedBatches} of a kernel that the receiver holds
      */
     record Counted(
             long metadataVersion,
@@ -297,7 +298,8 @@ public sealed interface PeerMessage {
             List<Progress> held,
             Optional<Boolean> isFolderAccepted,
             Optional<Long> register,
-            Optional<List<Integer>> mayArrive)
+            Optional<List<Integer>> mayArrive,
+            Optional<Long> challenge)
             implements OfMap {}
 
     /** Asks for the metadata, if it is newer than this. */

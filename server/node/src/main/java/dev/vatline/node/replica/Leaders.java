@@ -4,6 +4,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.raft.Fitness;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.Backlogs;
 import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.PeerMessage;
@@ -23,6 +24,8 @@ public interface Leaders {
 
     /** Of this machine. */
     Fitness fitness();
+
+    Backlogs backlogs();
 
     /** Tells the keepers now what is {@linkplain KernelPasts#report reported} to them. */
     void checkIn();

@@ -221,6 +221,6 @@ public final class Replicas {
     }
 
     private boolean isOurs(@Nullable ReplicaSet seat) {
-        return seat != null && hasGroup.test(seat.kernel()) && seat.holders().contains(self.id());
+        return seat != null && seat.holders().contains(self.id()) && hasGroup.test(seat.kernel());
     }
 }

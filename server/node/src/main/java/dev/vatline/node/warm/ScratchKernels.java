@@ -1,5 +1,6 @@
 package dev.vatline.node.warm;
 
+import dev.vatline.base.HeapRows;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
@@ -39,8 +40,8 @@ public final class ScratchKernels {
         var runtime = new VatRuntime(
                 Topology.fixed(Collections.nCopies(KERNELS, "scratch")), ScratchVat.class.getClassLoader());
         kernels = IntStream.range(0, KERNELS)
-                .mapToObj(
-                        id -> Kernel.open(id, new ScratchRows(), runtime.programs(Settings.DEFAULT), Settings.DEFAULT))
+                .mapToObj(id ->
+                        Kernel.open(id, new HeapRows(List.of()), runtime.programs(Settings.DEFAULT), Settings.DEFAULT))
                 .toList();
         for (Kernel kernel : kernels) {
             kernel.setTime(nowMillis, nowMillis);

@@ -37,7 +37,7 @@ class FollowerFinalityTest {
 
     /** The batch may have been undone by a later leader, which had nothing to tell this follower. */
     @Test
-    void itLeavesTheFateOfAGoneKernelsBatchToItsLeader() {
+    void aFollowerLeavesTheFateOfAGoneKernelsBatchToItsLeader() {
         follower.take(
                 0, new Briefing.Stored(TERM, 0, 1, List.of(new BatchId(1, TERM, 5)), Optional.empty(), List.of()));
         follower.take(0, new Briefing.Delegated(TERM, 0, 1, PACKET));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,28 @@ class KeeperEntriesTest {
         assertThat(left.stream().filter(entry -> entry.action().equals(DROPPED)))
                 .extracting(note -> note.who() + " " + note.subject() + ": " + note.detail())
                 .containsExactly("ann token create: 45 up to this time, to keep the latest 16 MiB");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void entriesOfOneMillisecondWithTheSameNumberAreAllKeptWithTheirOwnOutcomes(boolean areCopies) {
+        KeeperEntries part = areCopies ? log : new KeeperEntries(rows);
+        List<AuditEntry> started = Stream.of("AaAa", "AaBB", "BBAa")
+                .map(vat -> new AuditEntry(1, "ann", "end", vat, "", AuditEntry.STARTED))
+                .toList();
+        assertThat(started)
+                .extracting(AuditEntry::number)
+                .containsOnly(started.getFirst().number());
+        started.forEach(part::add);
+        AuditEntry ended = started.get(1).ending(AuditEntry.DONE);
+        part.add(ended);
+
+        List<AuditEntry> all = List.of(started.getFirst(), ended, started.getLast());
+        assertThat(part.read(new AdminRequest.ReadEntries(0, 0)).entries()).isEqualTo(all);
+        assertThat(started.stream().flatMap(part::linesOf).map(AuditRetention.Line::entry))
+                .isEqualTo(all);
+        assertThat(part.linesOf(new AuditEntry(1, "ann", "end", "BBBB", "", AuditEntry.DONE)))
+                .isEmpty();
     }
 
     @Test

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.metadata.ClusterId;
+import dev.vatline.node.metadata.Layout;
 import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +72,21 @@ class ConfigFileTest {
                         .peers()
                         .syncGapMillis())
                 .isEqualTo(16);
+    }
+
+    @Test
+    void onlyANewSpreadClusterTakesTheSmallerNumberOfKernels() throws IOException {
+        String nodes = IntStream.range(0, 30)
+                .mapToObj(n ->
+                        "{ name = 'eu-%d', region = 'r%d', address = '10.0.0.1:%d' },".formatted(n, n % 3, 7000 + n))
+                .collect(Collectors.joining());
+        String earlier = SAMPLE.replaceFirst("(?s)nodes = \\[.*?]", "placement = 'spread'\nnodes = [" + nodes + "]");
+        int cores = Runtime.getRuntime().availableProcessors();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+
+        assertThat(read(earlier).tuning().kernels()).isEqualTo(Layout.kernelsFor(cores, heapBytes, 30, false));
+        assertThat(read(earlier.replaceFirst("admin_token.*", "")).tuning().kernels())
+                .isEqualTo(Layout.kernelsFor(cores, heapBytes, 30, true));
     }
 
     @Test

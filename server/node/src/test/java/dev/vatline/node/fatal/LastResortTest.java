@@ -3,10 +3,12 @@ package dev.vatline.node.fatal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class LastResortTest {
     /** Fills the heap to its last bytes, and keeps it full. */
     static final class Hoarder {
@@ -50,7 +52,7 @@ class LastResortTest {
 
     @Test
     @Timeout(120)
-    void oneThatCannotFinishItsLastWordsExitsAllTheSame() throws Exception {
+    void aProcessThatCannotFinishItsLastWordsExitsAllTheSame() throws Exception {
         Process process = java(Unheard.class).start();
         try {
             assertThat(process.waitFor()).isEqualTo(70);

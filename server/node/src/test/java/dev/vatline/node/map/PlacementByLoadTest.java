@@ -12,9 +12,11 @@ import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the planner makes of the loads that nodes report. */
+@Tag("long")
 class PlacementByLoadTest {
     private static final Layout USUAL = new Layout(3, Placement.REGION, 1);
 

@@ -19,11 +19,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The planner keeps each group's replicas in different zones. */
+@Tag("long")
 class PlacementByZoneTest {
     private static final int LONG_ENOUGH = 5 * ModelCluster.DEAD_AFTER_SECONDS;
 

@@ -21,9 +21,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The metadata's rules, where there is no load. */
+@Tag("long")
 class PlannerTest {
     private ModelCluster cluster;
 

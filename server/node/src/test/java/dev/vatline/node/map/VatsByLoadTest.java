@@ -11,11 +11,13 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which vats the orders of the map's leader come to move. */
+@Tag("long")
 class VatsByLoadTest {
     private static final Layout USUAL = new Layout(3, Placement.REGION, 1);
 

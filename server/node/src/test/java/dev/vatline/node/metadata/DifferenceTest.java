@@ -10,7 +10,7 @@ class DifferenceTest {
     private final Random random = new Random(1);
 
     @Test
-    void itMakesTheNewBytesAndIsAboutAsLargeAsTheEdits() {
+    void aDifferenceMakesTheNewBytesAndIsAboutAsLargeAsTheEdits() {
         for (int round = 0; round < 500; round++) {
             byte[] old = bytes(random.nextInt(5000));
             byte[] next = old;
@@ -26,7 +26,7 @@ class DifferenceTest {
     }
 
     @Test
-    void itMakesNothingOfOtherBytes() {
+    void aDifferenceMakesNothingOfOtherBytes() {
         byte[] old = bytes(1000);
         Difference difference = Difference.between(old, edit(old));
 

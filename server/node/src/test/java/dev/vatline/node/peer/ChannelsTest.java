@@ -78,22 +78,22 @@ class ChannelsTest {
             true);
 
     @Test
-    void itChangesToTheConnectionOfALowerNumber() {
+    void aNodeChangesToTheConnectionOfALowerNumber() {
         assertThat(lineAfterCrossing(0, true)).isSameAs(accepted);
     }
 
     @Test
-    void itKeepsItsOwnTowardAHigherNumber() {
+    void aNodeKeepsItsOwnTowardAHigherNumber() {
         assertThat(lineAfterCrossing(2, true)).isSameAs(dialled);
     }
 
     @Test
-    void itKeepsItsOwnWhileThatIsUnanswered() {
+    void aNodeKeepsItsOwnWhileThatIsUnanswered() {
         assertThat(lineAfterCrossing(0, false)).isSameAs(dialled);
     }
 
     @Test
-    void itKeepsItsOwnWhileThatHasABacklog() {
+    void aNodeKeepsItsOwnWhileThatHasABacklog() {
         dialled.backlogBytes = 1;
 
         assertThat(lineAfterCrossing(0, true)).isSameAs(dialled);

@@ -38,7 +38,7 @@ class IncarnationsTest {
             new Incarnations(self, 1, 1, new RestoreMarks(loop, new Storage(RealDisk.at(folder), null)));
 
     @Test
-    void oneThatWasDisplacedStaysOut() {
+    void aProcessThatWasDisplacedStaysOut() {
         assertTheFirstStaysOutAfter(32);
     }
 

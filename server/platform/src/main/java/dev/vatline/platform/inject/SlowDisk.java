@@ -17,7 +17,8 @@ public final class SlowDisk {
     /** The disk itself, unless this JVM has the {@link #javaOption}, or while its node's conditions slow its syncs. */
     public static RealDisk ifInjected(RealDisk disk, @Nullable Injection injection) {
         // Shows how a node behaves on a network disk. It gains nothing else, and is off since it slows every commit.
-        // Benchmarks turn it on with --sync-delay, as does `bench fault slow-disk`. See journal/injected-faults.md.
+        // Benchmarks turn it on with --sync-delay, as does `bench fault slow-disk`. See
+        // journal/design/injected-faults.md.
         long always = Long.getLong(MICROS_PROPERTY, 0) * 1000;
         return new RealDisk(
                 disk.path(),

@@ -19,12 +19,12 @@ class BriefWorkTest {
     }
 
     @Test
-    void aLoopWithATaskWaitingDoesNot() {
+    void aLoopWithATaskWaitingDoesNotDoTheWorkItself() {
         assertThat(runsOnLoop(() -> loop.execute(() -> {}))).isFalse();
     }
 
     @Test
-    void aLoopWithAPacketToWriteDoesNot() {
+    void aLoopWithAPacketToWriteDoesNotDoTheWorkItself() {
         assertThat(runsOnLoop(() -> loop.atEndOfRound(() -> {}))).isFalse();
     }
 

@@ -39,16 +39,10 @@ public record Fault(String name, Runnable inflict, Runnable mend) {
 
     /** The node is killed, and comes back with its disk as it was two seconds earlier. */
     public static Fault oldDisk(Cluster cluster, String name) {
-        Path data = cluster.node(name).data();
-        Path old = data.resolveSibling("old-data");
         Runnable inflict = () -> {
-            cluster.control("pause " + name);
-            Disk.copy(data, old);
-            cluster.control("resume " + name);
+            OldDisks old = OldDisks.copy(cluster, List.of(name));
             Waiting.sleep(2000);
-            cluster.control("destroy " + name);
-            Disk.copy(old, data);
-            Disk.delete(old);
+            old.putBack();
         };
         return new Fault("old disk " + name, inflict, () -> cluster.control("restart " + name));
     }

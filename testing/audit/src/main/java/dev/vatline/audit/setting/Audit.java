@@ -19,6 +19,7 @@ public final class Audit {
             new OneRegion(),
             new Regions(),
             new Spread(),
+            new SixReplicas(),
             new Moves(),
             new LostRegion(),
             new Placements(),

@@ -23,7 +23,7 @@ final class Clocks implements Setting {
     @Override
     public boolean runsUnasked() {
         // It checks timers and keys on real nodes whose clocks are an hour wrong. Off, since few machines have that
-        // program. Name it after a change to how time is kept. Its gain was not measured. See journal/clocks.md.
+        // program. Name it after a change to how time is kept. Its gain was not measured. See journal/design/clocks.md.
         return false;
     }
 

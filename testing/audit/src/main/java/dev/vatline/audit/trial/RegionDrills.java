@@ -36,7 +36,8 @@ public final class RegionDrills {
     /** Calls to these kernels must be answered while a fault lasts, however long that is. */
     public static void expectService(Stage stage, IntStream kernels) {
         for (int kernel : kernels.toArray()) {
-            boolean isAnswered = Waiting.comes(ping(stage, kernel), Duration.ofSeconds(20));
+            CompletableFuture<Actor> answer = ping(stage, kernel);
+            boolean isAnswered = Waiting.comes(answer, Duration.ofSeconds(20)) && !answer.isCompletedExceptionally();
             stage.expect(Claim.SERVICE, "whether kernel " + kernel + " answered during the fault", true, isAnswered);
         }
     }

@@ -31,7 +31,7 @@ record Cast(LocalNode victim, List<LocalNode> struck, LocalNode neighbour, Local
             case ZONE -> zoneOf(cluster, victim);
             case TWO -> List.of(victim, nearestFollower(cluster, victim));
             case REGION -> region;
-            case KILL, PAUSE, SLOW_DISK, SLOW_NODE, RESTART_ALL, UPLINK, PAIR -> List.of(victim);
+            case KILL, PAUSE, SLOW_DISK, SLOW_NODE, RESTART_ALL, UPLINK, PAIR, POWER -> List.of(victim);
         };
         List<LocalNode> nearest = Stream.of(next, region, cluster.nodes())
                 .flatMap(List::stream)

@@ -24,7 +24,9 @@ public enum Mishap {
     /** Its process ends, and so does that of another replica of its kernel: the one beside it, if there is one. */
     TWO,
     /** Every process of its region ends. */
-    REGION;
+    REGION,
+    /** Every process of the cluster ends, and all but this one start again at once. */
+    POWER;
 
     /** One whose chains meet this fault. A far chain never passes between two nodes of one region. */
     public Shape usualShape() {

@@ -55,6 +55,7 @@ final class Striker {
             case SLOW_DISK -> slowDisk(endNanos);
             case SLOW_NODE -> slowNode(length);
             case RESTART_ALL -> restartAll();
+            case POWER -> cutPower();
             case UPLINK -> cut(Rule.ELSEWHERE, distantNode());
             case PAIR -> cut(cast.neighbour().name(), cast.neighbour());
         }
@@ -63,7 +64,7 @@ final class Striker {
 
     void heal(Mishap mishap) {
         switch (mishap) {
-            case KILL, TWO, REGION -> cast.struck().forEach(LocalNode::start);
+            case KILL, TWO, REGION, POWER -> cast.struck().forEach(LocalNode::start);
             case PAUSE, SLOW_NODE, ZONE -> cast.struck().forEach(LocalNode::resume);
             case SLOW_DISK, UPLINK, PAIR -> cluster.setConditions(calm);
             case RESTART_ALL -> {}
@@ -78,6 +79,16 @@ final class Striker {
     private void checkSilent(List<LocalNode> nodes) {
         Health health = witness.health();
         nodes.forEach(node -> figures.check(health.node(numberOf(node)) == null, node.name() + " still answers"));
+    }
+
+    /** The power is back at once, so the worst chain's wait counts from then. */
+    private void cutPower() {
+        cluster.nodes().parallelStream().forEach(LocalNode::kill);
+        figures.check(cluster.nodes().stream().noneMatch(LocalNode::isRunning), "a node outlived the power cut");
+        List<LocalNode> survivors =
+                cluster.nodes().stream().filter(node -> !node.equals(victim)).toList();
+        survivors.forEach(LocalNode::start);
+        survivors.forEach(LocalNode::awaitListening);
     }
 
     /** A log makes one sync at a time, so its count bounds their length. One may be under way at each reading. */

@@ -1,2 +1,6 @@
-/** What moving a large, busy vat costs its callers and its neighbours. */
+/**
+ * What moving a large, busy vat costs its callers and its neighbours.
+ *
+ * <p>Always true here: each row counts the calls that have written it, so a lost or repeated call shows.
+ */
 package dev.vatline.bench.move;

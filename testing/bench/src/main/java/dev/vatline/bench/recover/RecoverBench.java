@@ -11,7 +11,6 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Rule;
 import java.time.Duration;
-import java.util.List;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -28,13 +27,14 @@ public final class RecoverBench {
     /**
      * What to run.
      *
+     * @param keyed whether each chain has an idempotency key, in a named session
      * @param scale multiplies the peak load. With none, the load is a little over half of the cluster's measured capacity.
      * @param clients how many have their sessions on the node, for {@link Trouble#CLIENTS}
      * @param patience how long to wait for the usual times
      */
     public record Settings(
             Trouble trouble,
-            int nodes,
+            boolean keyed,
             OptionalDouble scale,
             int clients,
             Duration warmUp,
@@ -45,7 +45,7 @@ public final class RecoverBench {
     private static final int HOT_KERNEL = 0;
 
     /** The node must work its backlog off itself. Moving work away from it has a benchmark of its own. */
-    private static final String FIXED_PLACEMENT = "[tuning]\nbalance = false\n";
+    private static final String FIXED_PLACEMENT = "balance = false";
 
     private static final double SHARE_OF_CAPACITY = 0.55;
 
@@ -73,10 +73,8 @@ public final class RecoverBench {
         victim = cluster.leaderOf(HOT_KERNEL);
     }
 
-    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .settings(FIXED_PLACEMENT)
-                .javaOptions(javaOptions);
+    public static Figures run(Settings settings, ClusterPlan plan, Consumer<String> progress) {
+        plan.tune(FIXED_PLACEMENT);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             return new RecoverBench(settings, cluster, progress).run();
@@ -84,8 +82,13 @@ public final class RecoverBench {
     }
 
     private Figures run() {
-        var load = PeakRun.farChains(
-                settings.scale.orElse(1), settings.warmUp, CALM.plus(CUT).plus(settings.patience), settings.seed);
+        var load = PeakRun.chains(
+                ChainBench.Shape.FAR,
+                settings.scale.orElse(1),
+                settings.keyed,
+                settings.warmUp,
+                CALM.plus(CUT).plus(settings.patience),
+                settings.seed);
         // From here, every chain starts in the victim's region.
         String region = cluster.regions().getLast();
         return settings.scale.isPresent()

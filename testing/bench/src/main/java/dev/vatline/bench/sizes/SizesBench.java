@@ -10,8 +10,9 @@ import dev.vatline.cluster.LocalCluster;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Times all that users call besides chains and small calls between vats, each case on a new cluster of three nodes. */
+/** Times all that users call besides chains and small calls between vats, each case on a new cluster. */
 public final class SizesBench {
     private static final int NODES = 3;
     private static final int HEAP_MEBIBYTES = 2048;
@@ -31,13 +32,19 @@ public final class SizesBench {
         RESTART(RestartCase::run),
         PIPELINE(PipelineCase::run),
         SOCKET(SocketCase::run),
-        POST(PostCase::run);
+        POST(PostCase::run),
+        ACCOUNTS(AccountsCase::run);
 
         @SuppressWarnings("ImmutableEnumChecker") // Each is a static method.
         private final Consumer<Trial> work;
 
         Case(Consumer<Trial> work) {
             this.work = work;
+        }
+
+        /** Those that take three nodes, and leave them as they were. */
+        public static List<Case> usual() {
+            return Stream.of(values()).filter(each -> each != ACCOUNTS).toList();
         }
 
         @Override
@@ -57,35 +64,38 @@ public final class SizesBench {
     private SizesBench() {}
 
     public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(NODES)
-                .regions(List.of("eu"))
-                .replicas(settings.replicas)
-                .heapMebibytes(HEAP_MEBIBYTES)
-                .javaOptions(javaOptions);
         Figures figures = new Figures();
         for (Case chosen : settings.cases) {
+            ClusterPlan plan = ClusterPlan.of(chosen == Case.ACCOUNTS ? AccountsCase.NODES : NODES)
+                    .regions(List.of("eu"))
+                    .replicas(settings.replicas)
+                    .heapMebibytes(HEAP_MEBIBYTES)
+                    .javaOptions(javaOptions);
             progress.accept(chosen + ": starting " + plan.describe());
             try (LocalCluster cluster = LocalCluster.start(plan)) {
-                runOn(cluster, chosen, settings, figures);
+                runOn(cluster, chosen, settings, figures, progress);
             }
         }
         return figures;
     }
 
-    /** Runs a case on a cluster of three nodes in {@code eu}. The last round's figures replace the others'. */
-    public static void runOn(LocalCluster cluster, Case chosen, Settings settings, Figures figures) {
-        for (int round = 0; round <= settings.warmUps; round++) {
-            double scale = round == settings.warmUps ? settings.scale : Math.min(1, settings.scale);
+    /** Runs a case on a cluster in {@code eu}. The last round's figures replace the others'. */
+    public static void runOn(
+            LocalCluster cluster, Case chosen, Settings settings, Figures figures, Consumer<String> progress) {
+        // A drained node does not come back, so that case has one round.
+        int warmUps = chosen == Case.ACCOUNTS ? 0 : settings.warmUps;
+        for (int round = 0; round <= warmUps; round++) {
+            double scale = round == warmUps ? settings.scale : Math.min(1, settings.scale);
             try (Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
                 BENCH.deploy(client);
-                run(chosen, new Trial(chosen, round, scale, settings.seed, cluster, client, figures));
+                run(chosen, new Trial(chosen, round, scale, settings.seed, cluster, client, figures, progress));
             }
             Nodes.checkAtRest(cluster, figures);
         }
     }
 
     private static void run(Case chosen, Trial trial) {
-        if (chosen == Case.RESTART) {
+        if (chosen == Case.RESTART || chosen == Case.ACCOUNTS) {
             chosen.work.accept(trial);
             return;
         }

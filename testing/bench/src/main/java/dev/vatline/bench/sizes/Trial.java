@@ -11,6 +11,7 @@ import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -25,7 +26,8 @@ record Trial(
         long baseSeed,
         LocalCluster cluster,
         Client client,
-        Figures figures) {
+        Figures figures,
+        Consumer<String> progress) {
     int scaled(int usual) {
         return Math.toIntExact(Math.max(1, Math.round(usual * scale)));
     }
@@ -78,6 +80,10 @@ record Trial(
         }
         put(key + "_p50_ms", latencies.millisAt(50));
         put(key + "_p99_ms", latencies.millisAt(99));
+    }
+
+    void tell(String news) {
+        progress.accept(subject + ", " + news);
     }
 
     void put(String key, double value) {

@@ -1,2 +1,6 @@
-/** Times each interface on large inputs. */
+/**
+ * Times each interface on large inputs.
+ *
+ * <p>Always true here: a case checks the answers that it times.
+ */
 package dev.vatline.bench.sizes;

@@ -10,9 +10,11 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** What a call of the peak's mix costs its kernels. See journal/rows-of-a-call.md. */
+/** What a call of the peak's mix costs its kernels. See journal/design/rows-of-a-call.md. */
+@Tag("long")
 class PeakCostTest {
     @Test
     void aCallTakesFewLookupsReadsAndWrites() {

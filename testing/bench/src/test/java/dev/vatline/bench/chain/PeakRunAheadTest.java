@@ -12,10 +12,12 @@ import dev.vatline.simulator.machine.Costs;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two neighbours each carry a node's share of the dense peak, and every call is between them. */
+@Tag("long")
 class PeakRunAheadTest {
     private static final int DENSE_VATS_PER_NODE = 1000;
 

@@ -16,6 +16,7 @@ public final class SimulatedProcess {
     }
 
     private final Timeline timeline;
+    private final long startedNanos;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private LongSupplier workNanos = () -> 0;
     private long wallOffsetMillis;
@@ -28,9 +29,14 @@ public final class SimulatedProcess {
 
     /** @param wallOffsetMillis what its wall clock reads at the timeline's zero */
     public SimulatedProcess(Timeline timeline, long wallOffsetMillis) {
+        startedNanos = timeline.nowNanos();
         this.timeline = timeline;
         this.wallOffsetMillis = wallOffsetMillis;
         processor = new Processor(timeline, Costs.FREE);
+    }
+
+    public long startedNanos() {
+        return startedNanos;
     }
 
     /** Makes work that is offloaded take as long as a sync on this disk. It takes no time otherwise. */

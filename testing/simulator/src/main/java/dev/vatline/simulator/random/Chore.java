@@ -54,5 +54,7 @@ public enum Chore {
     /** Runs {@link VersionTraffic} beside the programs. */
     UPGRADE,
     /** Runs {@link LaneTraffic} beside the programs. */
-    BREAK_LANES
+    BREAK_LANES,
+    /** Runs {@link SharingTraffic} beside the programs. */
+    SHARE
 }

@@ -4,6 +4,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -30,6 +31,10 @@ final class DoomedPair implements Loss {
     private static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration ELECTING = Duration.ofSeconds(3);
     private static final Duration RESTARTING = Duration.ofSeconds(30);
+
+    /** A kernel hears of the map's doubt this soon after the restarts that raise it: an election, and a check-in. */
+    private static final Duration HEARING = Duration.ofSeconds(5);
+
     private static final Duration GLANCE = Duration.ofMillis(100);
 
     private final World world;
@@ -43,6 +48,7 @@ final class DoomedPair implements Loss {
 
     private Set<List<String>> blocked = new HashSet<>();
     private long observedNanos;
+    private long cutNanos;
     private long lostNanos = Long.MAX_VALUE;
 
     DoomedPair(World world, int rank, SplittableRandom dice, boolean restartsLate) {
@@ -72,7 +78,8 @@ final class DoomedPair implements Loss {
                             .add(node.name()));
         }
         holders.keySet().forEach(group -> failures.put(group, new SecondFailures()));
-        observedNanos = world.nowNanos();
+        cutNanos = world.nowNanos();
+        observedNanos = cutNanos;
         keepObserving();
         List<Cut> cuts = new ArrayList<>();
         if (dice.nextInt(4) > 0) {
@@ -106,6 +113,15 @@ final class DoomedPair implements Loss {
         if (restartsLate) {
             restartLate();
         }
+    }
+
+    /** Whether most of the map's keepers restarted too late for the lost kernels to end its doubt. The manual then asks for a flag. */
+    boolean followsRestartOfMap() {
+        List<String> keepers = holders.getOrDefault(ClusterMetadata.KEEPERS, List.of());
+        long restarted = keepers.stream()
+                .filter(name -> world.node(name).startedNanos() > Math.max(0, cutNanos - HEARING.toNanos()))
+                .count();
+        return 2 * restarted > keepers.size();
     }
 
     /** A group that has served for five seconds without the pair has no excuse left, and must outlive a restart. */

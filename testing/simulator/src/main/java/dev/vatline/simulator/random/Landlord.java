@@ -156,6 +156,8 @@ final class Landlord {
     }
 
     private List<String> tenants() {
+        // A leader may have begun a handover during the checker's own calls.
+        world.settle();
         List<String> names = new ArrayList<>();
         for (int kernel : world.kernelIds()) {
             for (Fact fact : world.kernel(kernel)

@@ -6,6 +6,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.simulator.random.LaneLedger.Call;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ interface LaneHolder extends Remote {
     enum Source {
         LOOKUP,
         RENEWAL,
-        HAND_OVER
+        HAND_OVER,
+        /** The next of those that it holds. */
+        KEPT
     }
 
     /** One call, and which reference takes it, in a list of any length. */
@@ -36,6 +39,9 @@ interface LaneHolder extends Remote {
     Narrow lookUp();
 
     void call(List<Order> orders);
+
+    /** The same, before the raise is over. */
+    void callEarly(List<Order> orders);
 
     /** Fails while a call has no answer. */
     Promise<List<Refused>> refusals();
@@ -56,12 +62,14 @@ interface LaneHolder extends Remote {
 
         @Override
         public Promise<Void> beginRound(List<Source> sources, LaneHolder giver) {
+            Iterator<Narrow> kept = List.copyOf(held).iterator();
             held.clear();
             List<Narrow> lanes = sources.stream()
                     .map(source -> switch (source) {
                         case LOOKUP -> lookUp();
                         case RENEWAL -> directory().renewService(SERVICE, Narrow.class, "");
                         case HAND_OVER -> giver.lookUp();
+                        case KEPT -> kept.next();
                     })
                     .toList();
             return after(lanes).begin(++round, lanes, unanswered == 0);
@@ -84,13 +92,22 @@ interface LaneHolder extends Remote {
 
         @Override
         public void call(List<Order> orders) {
+            call(orders, round);
+        }
+
+        @Override
+        public void callEarly(List<Order> orders) {
+            call(orders, LaneLedger.EARLY);
+        }
+
+        private void call(List<Order> orders, int inRound) {
             for (Order order : orders) {
                 if (held.isEmpty()) {
                     return;
                 }
                 int index = order.reference() % held.size();
                 Narrow lane = order.dropsReference() ? held.remove(index) : held.get(index);
-                Call call = new Call(vatName(), round, calls++, beganIdle);
+                Call call = new Call(vatName(), inRound, calls++, beganIdle);
                 Promise<Void> answer = lane.run(call, order.hasWitness() ? this : null);
                 unanswered++;
                 after(answer).ended(call, answer);

@@ -12,6 +12,9 @@ import java.util.TreeMap;
 
 /** Checks that each caller's calls in one lane run in order, and that none runs in the place of a refused one. */
 final class LaneLedger {
+    /** The round of the calls that are sent before the raise is over. They have no order among themselves. */
+    static final int EARLY = -1;
+
     /**
      * A caller gets all the references of a round before it calls any.
      *
@@ -46,10 +49,13 @@ final class LaneLedger {
         for (Call call : byPosition.values()) {
             Call before = last.put(call.caller, call);
             if (before != null
-                    && (before.round == call.round ? before.number >= call.number : before.round > call.round)) {
+                    && (before.round == call.round
+                            ? call.round != EARLY && before.number >= call.number
+                            : before.round > call.round)) {
                 violations.add(before + " overtook " + call);
             }
             if (call.beganIdle
+                    && call.round != EARLY
                     && call.number > 0
                     && !ran.contains(new Call(call.caller, call.round, call.number - 1, true))) {
                 violations.add(call + " ran in the place of the call before it");

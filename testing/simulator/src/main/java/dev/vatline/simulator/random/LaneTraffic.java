@@ -4,8 +4,12 @@ import static dev.vatline.simulator.random.LaneHolder.SERVICE;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.UpgradeProgress;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.LaneHolder.Narrow;
@@ -16,6 +20,8 @@ import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +30,15 @@ import java.util.stream.Stream;
 
 /**
  * Two vats and a named client each hold several references to one lane, of a service whose backlog fills. The vats and the service
- * move, and the client restarts.
+ * move, and the client restarts. In a run that raises the cluster's version, each keeps two references from before the raise.
  */
 final class LaneTraffic {
     private static final List<String> VATS = List.of("holder-0", "holder-1");
     private static final String CLIENT = "lane-client";
     private static final int MOST_ACTS = 120;
+    private static final int ACTS_ON_OLD_REFERENCES = 40;
+    private static final int MOST_EARLY_ACTS = 150;
+    private static final List<Source> FRESH = List.of(Source.LOOKUP, Source.RENEWAL, Source.HAND_OVER);
     private static final Duration PATIENCE = Duration.ofMinutes(30);
 
     private final World world;
@@ -49,13 +58,16 @@ final class LaneTraffic {
     private boolean beganIdle;
     private boolean hasRestarted;
     private boolean isFinishing;
+    private final boolean hasRoom;
+    private boolean isBeforeRaise;
+    private int actsWithoutRounds;
 
     LaneTraffic(World world, Setting setting, UnaryOperator<ClientOptions> options) {
         this.world = world;
         dice = new SplittableRandom(setting.seed() * 101);
-        world.createService(
-                SERVICE,
-                ServicePolicy.DEFAULT.withBacklogBytes(dice.nextInt(3) == 0 ? 1 << 20 : dice.nextInt(1, 4000)));
+        isBeforeRaise = setting.chores().contains(Chore.RAISE);
+        hasRoom = dice.nextInt(3) == 0;
+        world.createService(SERVICE, ServicePolicy.DEFAULT.withBacklogBytes(hasRoom ? 1 << 20 : dice.nextInt(1, 4000)));
         kernels = world.kernelIds();
         director = world.clientProcess("lane-director", "east", options).client();
         vats = VATS.stream()
@@ -77,11 +89,54 @@ final class LaneTraffic {
     }
 
     void start() {
-        actSoon(MOST_ACTS);
+        if (isBeforeRaise) {
+            actEarlySoon(MOST_EARLY_ACTS);
+            awaitRaise();
+        } else {
+            actSoon(MOST_ACTS);
+        }
+    }
+
+    /** Once the raise is over, each caller begins a round with two of its old references and some new ones. */
+    private void awaitRaise() {
+        var _ = world.operator("east").ask(new AdminRequest.Status()).whenComplete((reply, _) -> {
+            if (!(reply instanceof AdminReply.Reports reports
+                    && reports.clusterVersion() == Versions.V6
+                    && new UpgradeProgress(reports).isMigrated())) {
+                world.after(Duration.ofMillis(100), this::awaitRaise);
+                return;
+            }
+            isBeforeRaise = false;
+            actsWithoutRounds = ACTS_ON_OLD_REFERENCES;
+            vats.forEach(vat -> unfinished.add(director.future(vat.beginRound(oldAndNew(), anyOf(vats)))));
+            var _ = beginRound(oldAndNew());
+            actSoon(MOST_ACTS);
+        });
+    }
+
+    /** A refusal would make each later reference a renewal, so nobody calls unless the backlog has room. */
+    private void actEarlySoon(int left) {
+        world.after(Duration.ofMillis(dice.nextInt(100)), () -> {
+            if (!isBeforeRaise || left == 0) {
+                return;
+            }
+            List<Order> orders = List.of(new Order(dice.nextInt(12), dice.nextBoolean(), false));
+            if (dice.nextInt(4) == 0) {
+                moveOne();
+            } else if (hasRoom && dice.nextBoolean()) {
+                anyOf(vats).callEarly(orders);
+            } else if (hasRoom) {
+                callItself(orders);
+            }
+            actEarlySoon(left - 1);
+        });
     }
 
     /** Comes once the world has healed, and leaves no vat or client behind. */
     void finish() {
+        if (!world.runUntil(() -> !isBeforeRaise && actsWithoutRounds == 0, PATIENCE)) {
+            throw world.failure("the raise never ended");
+        }
         isFinishing = true;
         if (!world.runUntil(
                 () -> unanswered == 0 && unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
@@ -136,7 +191,9 @@ final class LaneTraffic {
                         () -> new Order(dice.nextInt(12), dice.nextInt(3) == 0, dice.nextInt(12) == 0))
                 .limit(dice.nextInt(1, 7))
                 .toList();
-        switch (dice.nextInt(20)) {
+        int kind = actsWithoutRounds > 0 ? dice.nextInt(6, 20) : dice.nextInt(20);
+        actsWithoutRounds = Math.max(0, actsWithoutRounds - 1);
+        switch (kind) {
             case 0 -> {
                 process.restart();
                 hasRestarted = true;
@@ -148,28 +205,36 @@ final class LaneTraffic {
                 var _ = beginRound();
             }
             case 3, 4, 5 -> unfinished.add(director.future(anyOf(vats).beginRound(sources(), anyOf(vats))));
-            case 6, 7, 8, 9 -> {
-                String name = dice.nextBoolean() ? SERVICE : anyOf(VATS);
-                unfinished.add(director.future(
-                        director.frontDesk().move(Move.to(name, anyOf(kernels), Move.Authority.FORCED))));
-            }
+            case 6, 7, 8, 9 -> moveOne();
             case 10, 11, 12, 13 -> callItself(orders);
             default -> anyOf(vats).call(orders);
         }
     }
 
-    /** As {@link LaneHolder#beginRound}, for the client. */
+    private void moveOne() {
+        String name = dice.nextBoolean() ? SERVICE : anyOf(VATS);
+        unfinished.add(
+                director.future(director.frontDesk().move(Move.to(name, anyOf(kernels), Move.Authority.FORCED))));
+    }
+
     private CompletableFuture<?> beginRound() {
+        return beginRound(sources());
+    }
+
+    /** As {@link LaneHolder#beginRound}, for the client. */
+    private CompletableFuture<?> beginRound(List<Source> sources) {
         Client client = process.client();
-        held.forEach(client::release);
+        Iterator<Narrow> kept = List.copyOf(held).iterator();
+        held.stream().skip(Collections.frequency(sources, Source.KEPT)).forEach(client::release);
         held.clear();
         int asked = ++round;
         boolean wasIdle = unanswered == 0 && !hasRestarted;
-        List<CompletableFuture<Narrow>> lanes = sources().stream()
+        List<CompletableFuture<Narrow>> lanes = sources.stream()
                 .map(source -> switch (source) {
                     case LOOKUP, RENEWAL -> client.lookup(SERVICE, Narrow.class);
                     case HAND_OVER ->
                         client.lookup(anyOf(VATS), LaneHolder.class).lookUp();
+                    case KEPT -> kept.next();
                 })
                 .map(lane -> client.future(Promise.of(lane)))
                 .toList();
@@ -189,7 +254,7 @@ final class LaneTraffic {
                 return;
             }
             Narrow lane = held.get(order.reference() % held.size());
-            Call call = new Call(CLIENT, round, calls++, beganIdle);
+            Call call = new Call(CLIENT, isBeforeRaise ? LaneLedger.EARLY : round, calls++, beganIdle);
             Promise<Void> answer = lane.run(call, order.hasWitness() ? lane : null);
             unanswered++;
             var _ = client.future(answer).whenComplete((_, _) -> {
@@ -205,8 +270,12 @@ final class LaneTraffic {
     }
 
     private List<Source> sources() {
-        return Stream.generate(() -> anyOf(List.of(Source.values())))
-                .limit(dice.nextInt(2, 5))
+        return Stream.generate(() -> anyOf(FRESH)).limit(dice.nextInt(2, 5)).toList();
+    }
+
+    private List<Source> oldAndNew() {
+        return Stream.concat(
+                        Stream.of(Source.KEPT, Source.KEPT), sources().stream().skip(2))
                 .toList();
     }
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -50,6 +51,7 @@ final class LostNodes {
     private final List<Event> repairedSpans = new ArrayList<>();
     private long firstAskedMillis = Long.MAX_VALUE;
     private long repairedMillis = Long.MAX_VALUE;
+    private boolean mayKeepUnsureCalls;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
     LostNodes(World world, Setting setting, Recorder recorder) {
@@ -190,6 +192,11 @@ final class LostNodes {
 
     private void finishRepairs() {
         for (int attempt = 0; !salvage(); attempt++) {
+            if (mayKeepUnsureCalls && attempt == MOST_ATTEMPTS / 2) {
+                // The map has in fact lost nothing, so every check still holds.
+                var keep = new AdminRequest.Amend(new MetadataChange.Abandon(List.of(), "", Optional.of(true)));
+                insist(_ -> world.await(world.operator(SURVIVOR).ask(keep)));
+            }
             pause(attempt, "the abandoned kernels were never repaired");
         }
     }
@@ -239,6 +246,7 @@ final class LostNodes {
             overrideLongWaits(loss, attempt);
             return tools.abandon(loss::abandonment);
         });
+        mayKeepUnsureCalls |= loss instanceof DoomedPair pair && pair.followsRestartOfMap();
         heal(loss);
         for (int attempt = 0;
                 setting.replicas() > 1

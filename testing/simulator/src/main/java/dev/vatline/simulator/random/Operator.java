@@ -75,6 +75,7 @@ final class Operator {
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
     private @Nullable ServiceTraffic traffic;
+    private @Nullable SharingTraffic sharing;
     private @Nullable KeyedPosts posts;
     private @Nullable EventTraffic events;
     private @Nullable VersionTraffic versions;
@@ -116,6 +117,7 @@ final class Operator {
         lanes = has(Chore.BREAK_LANES) ? new LaneTraffic(world, setting, this::configure) : null;
         events = has(Chore.EMIT) ? new EventTraffic(world, setting, this::configure) : null;
         versions = has(Chore.UPGRADE) ? new VersionTraffic(world, setting, this::configure, this::amend) : null;
+        sharing = has(Chore.SHARE) ? new SharingTraffic(world, setting, this::configure, this::amend) : null;
         if (has(Chore.REVOKE)) {
             world.await(
                     amend(new MetadataChange.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
@@ -152,6 +154,7 @@ final class Operator {
         Optional.ofNullable(lanes).ifPresent(LaneTraffic::start);
         Optional.ofNullable(events).ifPresent(EventTraffic::start);
         Optional.ofNullable(versions).ifPresent(VersionTraffic::start);
+        Optional.ofNullable(sharing).ifPresent(SharingTraffic::start);
         if (setting.retiresKernels()) {
             retiring = new RetiringOperator(world, admin());
             retiring.start(setting, safeKernel);
@@ -248,6 +251,7 @@ final class Operator {
         Optional.ofNullable(lanes).ifPresent(LaneTraffic::finish);
         Optional.ofNullable(events).ifPresent(EventTraffic::finish);
         Optional.ofNullable(versions).ifPresent(VersionTraffic::finish);
+        Optional.ofNullable(sharing).ifPresent(SharingTraffic::finish);
         awaitHealth();
         if (setting.finalReplicas() > setting.replicas()) {
             awaitGrowth();

@@ -73,10 +73,11 @@ final class Recorder {
     /** Opens a kernel whose turns are recorded. */
     Kernel open(int id, Rows rows, Programs programs, Settings settings, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
-        StepBudget budget = new StepBudget(rows);
+        CheckedRows checked = new CheckedRows(id, rows);
+        StepBudget budget = new StepBudget(checked);
         Kernel opened = Kernel.open(id, budget, watch(programs, rows, own, trueTime), settings);
         // The count begins again with each leader, so a check at rest would miss most.
-        Kernel kernel = Interposed.after(Kernel.class, budget.around(opened), "seal", _ -> {
+        Kernel kernel = Interposed.after(Kernel.class, checked.around(budget.around(opened)), "seal", _ -> {
             if (opened.census().anomalies() > 0) {
                 throw new AssertionError("kernel " + id + " met a frame that named something which does not exist");
             }

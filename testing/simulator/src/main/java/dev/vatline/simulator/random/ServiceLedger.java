@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
-/** The outside's own record of a service's attempts, and what docs/services.md promises of it. */
+/** The outside's own record of a service's attempts, and what docs/develop/services.md promises of it. */
 final class ServiceLedger {
     /** A caller numbers its calls in the order in which it sends them. */
     record Call(String caller, String lane, int number) {}

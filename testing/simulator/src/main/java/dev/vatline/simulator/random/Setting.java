@@ -47,6 +47,9 @@ public record Setting(
     /** Programs this slow are still busy when elections end and damaged nodes come back. */
     private static final int SLOW_PACE_MILLIS = 700;
 
+    /** So many nodes in one region pace their questions about the time. */
+    static final int LARGE_REGION = 11;
+
     private static final long QUICK_TURN_NANOS = 200_000;
     static final long STALL_NANOS = 8_000_000_000L;
     private static final long SLOW_TURN_NANOS = 20_000_000;
@@ -107,6 +110,7 @@ public record Setting(
                 Chore.GROW_TO_SIX,
                 Chore.EMIT,
                 Chore.BREAK_LANES,
+                Chore.SHARE,
                 Chore.WIDEN_MAP));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
@@ -137,6 +141,9 @@ public record Setting(
      * The seed's programs, slowed down, in a run that {@linkplain Chore#DISTURB_CLOCKS disturbs clocks}. No other clock is wrong.
      */
     public static Setting disturbingClocks(long seed) {
+        if (seed % 8 == 5) {
+            return disturbingClocks(seed, seed % 64 == 61 ? 3 * LARGE_REGION : LARGE_REGION);
+        }
         return disturbingClocks(seed, seed % 4 == 3 ? 9 : new SplittableRandom(seed * 67).nextInt(2, 7));
     }
 
@@ -242,7 +249,7 @@ public record Setting(
 
     /** This run, with lanes that break beside its programs, unless their checker could not judge it. */
     public Setting withLanes() {
-        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.BREAK_LANES);
+        return withServices().equals(this) ? this : withChore(Chore.BREAK_LANES);
     }
 
     /** This run, with topics beside its programs, unless their checker could not judge it. */
@@ -253,6 +260,11 @@ public record Setting(
     /** This run, with a program beside its own that is upgraded in stages, unless its checker could not judge it. */
     public Setting withVersions() {
         return withEvents().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.UPGRADE);
+    }
+
+    /** This run, with a rate, deadlines and a shared service beside its programs, unless their checker could not judge it. */
+    public Setting withSharing() {
+        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.SHARE);
     }
 
     /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */

@@ -5,7 +5,7 @@ import dev.vatline.kernel.Kernel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A kernel's rows, which fail any piece of its work that reads too many of them. See journal/bounded-steps.md. */
+/** A kernel's rows, which fail any piece of its work that reads too many of them. See journal/design/bounded-steps.md. */
 final class StepBudget implements Rows {
     static final int ROWS = 2_500;
 

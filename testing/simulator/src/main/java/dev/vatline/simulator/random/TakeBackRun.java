@@ -43,7 +43,7 @@ import java.util.function.BooleanSupplier;
 /**
  * A short run in which the kernels of the west run ahead, and lose batches that their neighbours have stored work on. Other
  * faults follow during the recovery. Logs are tiny, so checkpoints and snapshots meet the undecided batches, and some runs raise
- * the cluster's version meanwhile.
+ * the cluster's version meanwhile. In a {@linkplain #starved starved} run, the first fault is a {@link Starvation}.
  *
  * <p>At the end each region leads every kernel in turn, so that all replicas' rows are {@linkplain DigestedRows checked}. Each
  * courier must have had exactly the stamps that the others kept sending, and must have kept those that a client was shown.
@@ -57,11 +57,12 @@ public final class TakeBackRun {
     }
 
     /** What a run met, and what went wrong in it. */
-    public record Outcome(long seed, Set<Event> events, Optional<String> failure) {}
+    public record Outcome(long seed, Set<Event> events, boolean hasRelievedLeader, Optional<String> failure) {}
 
     private static final String AHEAD = "west";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int LAST_STOP_MILLIS = 250;
+    private static final Duration UNTIL_STEADY = Duration.ofSeconds(11);
     private static final Duration POLL = Duration.ofMillis(100);
 
     /** Only a lost disk is left to {@link #prepareSnapshot}, since two at once would be more than the log survives. */
@@ -77,40 +78,52 @@ public final class TakeBackRun {
     private final List<CompletableFuture<Long>> answers = new ArrayList<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final Map<Integer, NavigableSet<Long>> tentativeIndexes = new HashMap<>();
+    private boolean hasRelievedLeader;
 
-    private TakeBackRun(long seed) {
+    private TakeBackRun(long seed, boolean isStarved) {
         dice = new SplittableRandom(seed * 83);
         beginsOld = dice.nextInt(4) == 0;
         Plan plan = World.plan()
                 .seed(seed)
                 .programs(Stamper.class.getClassLoader())
                 .nodesPerRegion(dice.nextInt(4) == 0 ? 3 : 2)
-                .replicas(!beginsOld && seed % 16 == 0 ? 6 : 3)
+                .replicas(!beginsOld && seed % (isStarved ? 4 : 16) == 0 ? 6 : 3)
                 .spreadReplicas()
-                .separateFollowers(new SplittableRandom(seed * 97).nextInt(3) == 0)
+                .separateFollowers(isStarved || new SplittableRandom(seed * 97).nextInt(3) == 0)
                 .logTuning(LogTuning.TINY)
                 .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))
                 .tuning(new Tuning(Settings.DEFAULT, 300, 60_000, 32, true, 100)
-                        .withBalancing(false)
+                        .withBalancing(isStarved)
                         .withSyncGapMillis(10L * new SplittableRandom(seed * 89).nextInt(3))
                         .withRunningAhead(true))
                 .clusterVersion(beginsOld ? Versions.V6 - 1 : Versions.V6)
-                .wrapKernels((id, rows, programs, settings) ->
-                        Kernel.open(id, new DigestedRows(id, rows), programs, settings));
-        world = plan.start();
+                .wrapKernels((id, rows, programs, settings) -> {
+                    CheckedRows checked = new CheckedRows(id, new DigestedRows(id, rows));
+                    return checked.around(Kernel.open(id, checked, programs, settings));
+                });
+        world = (isStarved ? Starvation.prepare(plan) : plan).start();
         client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();
     }
 
     public static Outcome of(long seed) {
+        return of(seed, false);
+    }
+
+    /** It takes far longer than the others. */
+    public static Outcome starved(long seed) {
+        return of(seed, true);
+    }
+
+    private static Outcome of(long seed, boolean isStarved) {
         try {
-            TakeBackRun run = new TakeBackRun(seed);
-            ScopedValue.where(Stamper.STAMPS, run.dice.split()).run(run::play);
-            return new Outcome(seed, run.events, Optional.empty());
+            TakeBackRun run = new TakeBackRun(seed, isStarved);
+            ScopedValue.where(Stamper.STAMPS, run.dice.split()).run(isStarved ? run::playStarved : run::play);
+            return new Outcome(seed, run.events, run.hasRelievedLeader, Optional.empty());
         } catch (RuntimeException | AssertionError error) {
             StringWriter trace = new StringWriter();
             error.printStackTrace(new PrintWriter(trace));
-            return new Outcome(seed, Set.of(), Optional.of(trace.toString()));
+            return new Outcome(seed, Set.of(), false, Optional.of(trace.toString()));
         }
     }
 
@@ -134,6 +147,30 @@ public final class TakeBackRun {
         await("every answer", answers);
         checkEveryReplica();
         checkBooks();
+    }
+
+    private void playStarved() {
+        createCouriers();
+        Starvation starvation =
+                new Starvation(world, dice.split(), world.nodesIn(AHEAD).size());
+        world.network().tap((_, _, packet) -> watch(packet));
+        world.run(UNTIL_STEADY);
+        starvation.start();
+        load(dice.nextInt(1500, 4000));
+        world.injectFaults(SECOND_FAULTS, Duration.ofSeconds(dice.nextBoolean() ? 2 : 60))
+                .aimAtConsensus(dice.nextBoolean() ? 0 : 0.05);
+        if (beginsOld && dice.nextBoolean()) {
+            raiseSoon();
+        }
+        load(dice.nextInt(3000, 8000));
+        starvation.stop();
+        world.heal();
+        load(dice.nextInt(50, 1000));
+        await("every answer", answers);
+        starvation.check(PATIENCE);
+        checkEveryReplica();
+        checkBooks();
+        hasRelievedLeader = starvation.hasHandedOver();
     }
 
     /** One on each kernel of the west, and a last one in the east. */

@@ -46,7 +46,7 @@ class DrainsAfterALossTest {
     }
 
     @Test
-    void oneThatHadFinishedRetiresNoneThatALaterDrainKept() {
+    void aDrainThatHadFinishedRetiresNoneThatALaterDrainKept() {
         drainInTwoGoes();
         site.amend(new MetadataChange.Drain("west-2"));
         world.runUntil(() -> world.map().hasRemoved("west-2"));

@@ -144,7 +144,7 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @CsvSource({"6,6,0", "6,6,4", "1,6,4", "6,1,4", "6,0,4"})
-    void itHearsPromisesThatSettleAfterTheLoss(int birth, int watchedIn, int home) {
+    void anEscapedVatHearsPromisesThatSettleAfterTheLoss(int birth, int watchedIn, int home) {
         awaitAndLeave(birth, watchedIn, home);
 
         assertThat(site.abandonTheSouth().notes()).noneMatch(note -> note.contains("KeyLost"));
@@ -156,7 +156,7 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @CsvSource({"6,6,0", "1,6,4", "6,1,4"})
-    void itAsksAgainForAnswersThatWentToTheLostKernel(int birth, int watchedIn, int home) {
+    void anEscapedVatAsksAgainForAnswersThatWentToTheLostKernel(int birth, int watchedIn, int home) {
         awaitAndLeave(birth, watchedIn, home);
         site.world.isolate("south");
         tell();
@@ -169,7 +169,7 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @CsvSource({"6,6,4", "6,6,3", "1,6,4", "6,1,4"})
-    void itGetsAResultThatItOnlyAwaitedFromASurvivorsOutbox(int birth, int watchedIn, int home) {
+    void anEscapedVatGetsAResultThatItOnlyAwaitedFromASurvivorsOutbox(int birth, int watchedIn, int home) {
         awaitAndLeave(birth, watchedIn, home);
         site.world.isolate("south");
         tell();
@@ -181,7 +181,7 @@ class EscapedVatsTest {
     }
 
     @Test
-    void itGetsAKeptAnswerWhoseKernelRestartsBeforeTheRepair() {
+    void anEscapedVatGetsAKeptAnswerWhoseKernelRestartsBeforeTheRepair() {
         awaitAndLeave(6, 6, 4);
         site.world.isolate("south");
         tell();
@@ -198,7 +198,8 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @CsvSource({"6,6,4,5", "6,6,4,6", "1,6,4,6", "6,1,4,6", "6,6,3,6", "6,6,0,6"})
-    void itGetsAnAnswerThatIsMadeBetweenTheLossAndTheRepair(int birth, int watchedIn, int home, int atVersion) {
+    void anEscapedVatGetsAnAnswerThatIsMadeBetweenTheLossAndTheRepair(
+            int birth, int watchedIn, int home, int atVersion) {
         version = atVersion;
         awaitAndLeave(birth, watchedIn, home);
         site.loseTheSouth();
@@ -241,7 +242,7 @@ class EscapedVatsTest {
 
     @ParameterizedTest
     @EnumSource(Moment.class)
-    void itGetsAnAnswerThatHoldsAnObjectAPromiseAndAResolver(Moment moment) {
+    void anEscapedVatGetsAnAnswerThatHoldsAnObjectAPromiseAndAResolver(Moment moment) {
         Teller source = giveAGift(moment);
         if (moment != Moment.AFTER_THE_LOSS) {
             site.loseTheSouth();
@@ -257,7 +258,7 @@ class EscapedVatsTest {
     }
 
     @Test
-    void itGetsAnAnswerWhosePromiseResolvesWhileTheLostKernelHoldsIt() {
+    void anEscapedVatGetsAnAnswerWhosePromiseResolvesWhileTheLostKernelHoldsIt() {
         Teller source = giveAGift(Moment.TAKEN_IN_SILENCE);
         site.client.await(source.tell(5));
         site.world.run(Duration.ofSeconds(5));
@@ -300,7 +301,7 @@ class EscapedVatsTest {
     }
 
     @Test
-    void itMovesOnWhileItWaitsAndLeavesNoRowWhenItEnds() {
+    void anEscapedVatMovesOnWhileItWaitsAndLeavesNoRowWhenItEnds() {
         awaitAndLeave(6, 6, 4);
         site.abandonTheSouth();
 

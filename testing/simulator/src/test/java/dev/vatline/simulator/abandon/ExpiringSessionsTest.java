@@ -18,7 +18,7 @@ class ExpiringSessionsTest {
 
     @ParameterizedTest
     @CsvSource({"true, 2, 1", "true, 1, 2", "true, 2, 2", "false, 2, 1", "false, 1, 2", "false, 2, 2"})
-    void itsNameThenOpensExactlyOneSession(boolean isLost, int shard, int kernel) {
+    void anExpiredSessionsNameThenOpensExactlyOneSession(boolean isLost, int shard, int kernel) {
         for (int leadMillis : List.of(-100, 0, 50, 300, 1_000, 4_000, 10_000, 17_000)) {
             Site site = new Site(World.plan()
                     .nodesPerRegion(1)

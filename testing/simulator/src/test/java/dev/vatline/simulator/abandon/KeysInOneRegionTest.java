@@ -38,7 +38,7 @@ class KeysInOneRegionTest {
     private final String payee = site.nameInShard(1);
 
     @Test
-    void itsPostsToVatsThereNeedNoOtherRegion() {
+    void aHoldersPostsToVatsThereNeedNoOtherRegion() {
         start(EAST);
         Client teller = connect("first", "east");
         teller.kernel();
@@ -95,7 +95,7 @@ class KeysInOneRegionTest {
     }
 
     @Test
-    void itIsRefusedBeforeTheRaise() {
+    void keepingKeysInOneRegionIsRefusedBeforeTheRaise() {
         world = World.plan().regions("east").clusterVersion(Versions.V5).start();
 
         assertThat(issue("first", Optional.of(EAST))).contains("cluster version 6");

@@ -99,6 +99,13 @@ class LaneDisasterStormTest {
         abandonTheSouth(seed);
     }
 
+    /** In these runs, a close for an object of the lost kernel's comes by its kin's way, to a kernel that never had the object. */
+    @ParameterizedTest
+    @ValueSource(ints = {3168, 3408, 3414})
+    void aTurnBetweenKinNeedsNoMakerThatWasLost(int seed) {
+        abandonTheSouth(seed);
+    }
+
     @Test
     void aRestoredClusterRunsTheRestOfEachVatsCallsInOrder() {
         for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {

@@ -192,7 +192,7 @@ class LimitsOfAbandoningTest {
 
     /** Each would take 32 bytes or more as an object. The first two MiB of pages are in the heap. */
     @Test
-    void itsRepairsNeedNoMemoryForEachBrokenPromise() {
+    void aSurveysRepairsNeedNoMemoryForEachBrokenPromise() {
         int promises = 200_000;
         Hoard asker = site.client.await(site.client.create(
                 site.nameInShard(0), Hoard.class, Blueprint.of(Hoarder.class).onKernel(0)));

@@ -135,14 +135,14 @@ class MovedFailuresTest {
     }
 
     @Test
-    void oneWithNoCallIsStillListedAfterTheMove() {
+    void aFailureWithNoCallIsStillListedAfterTheMove() {
         failInTheServiceAndLeave();
 
         assertThat(failuresIn(0, 1, 2)).containsExactly("bounced");
     }
 
     @Test
-    void oneWithNoCallOutlivesThatKernelToo() {
+    void aFailureWithNoCallOutlivesThatKernelToo() {
         failInTheServiceAndLeave();
         site.abandonTheSouth();
 

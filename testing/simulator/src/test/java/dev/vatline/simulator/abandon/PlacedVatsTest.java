@@ -10,7 +10,7 @@ class PlacedVatsTest {
     private final Site site = Site.small();
 
     @Test
-    void itStillMovesOnlyByForce() {
+    void aPlacedVatStillMovesOnlyByForce() {
         assertThat(failureOfMoving(site.nameInShard(1))).isEqualTo("VatIsPlaced");
     }
 

@@ -85,7 +85,7 @@ class ServicesAfterALossTest {
     /** The east last heard that it was in the south. In the west, its own reference last went there. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneThatHasLeftTheLostKernelDropsNoCall(boolean returnsEast) {
+    void aServiceThatHasLeftTheLostKernelDropsNoCall(boolean returnsEast) {
         String name = site.nameInShard(0);
         client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of("east")));
         Echo lane = client.await(client.lookup(name, Echo.class));

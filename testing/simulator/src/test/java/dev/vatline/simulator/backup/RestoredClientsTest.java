@@ -103,7 +103,7 @@ class RestoredClientsTest {
     Path folder;
 
     @Test
-    void itComesAgainWithTheSameId() {
+    void aCallToAClientComesAgainWithTheSameId() {
         assertKeepsItsId(Versions.V6);
     }
 

@@ -102,12 +102,12 @@ class TwinRestoresTest {
     }
 
     @Test
-    void theirGlobalIdsDiffer() {
+    void theGlobalIdsOfTwoRestoresDiffer() {
         assertDifferOnlyByChance(one.client.await(one.mint.id()), other.client.await(other.mint.id()));
     }
 
     @Test
-    void theirUniqueIdsDiffer() {
+    void theUniqueIdsOfTwoRestoresDiffer() {
         assertThat(Math.abs(one.uniqueIdFrom(0) - other.uniqueIdFrom(0))).isGreaterThan(1L << 34);
         long beyondBoth = Math.max(one.uniqueIdFrom(0), other.uniqueIdFrom(0)) + 1000;
 
@@ -115,7 +115,7 @@ class TwinRestoresTest {
     }
 
     @Test
-    void theirCallIdsDiffer() {
+    void theCallIdsOfTwoRestoresDiffer() {
         assertDifferOnlyByChance(one.callId(), other.callId());
     }
 

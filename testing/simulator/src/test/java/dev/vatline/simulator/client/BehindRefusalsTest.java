@@ -16,7 +16,7 @@ class BehindRefusalsTest extends ClientTestBase {
     private final Desk desk = desk(client, "desk", WEST);
 
     @Test
-    void theyFailWithTheFirstCause() {
+    void requestsBehindARefusalFailWithTheFirstCause() {
         Desk refused = refusedResult();
         Desk further = refused.another();
         Promise<Integer> last = further.note(1);

@@ -53,7 +53,7 @@ class EarlyRequestsTest extends ClientTestBase {
     private int processes;
 
     @Test
-    void itsTargetIsCompared() {
+    void anEarlyRequestsTargetIsCompared() {
         Desk desk = slowly("ann", A_WHILE);
         var _ = old.send("key", 0, () -> desk.note(1));
 
@@ -126,7 +126,7 @@ class EarlyRequestsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 4, 6, 8, 11, 14, 18, 25, 100})
-    void itOutlastsItsSessionsLeader(int millis) {
+    void anEarlyRequestOutlastsItsSessionsLeader(int millis) {
         Desk desk = slowly("ann", A_WHILE);
         var _ = old.send("key", 0, () -> {
             world.after(Duration.ofMillis(millis), this::restartNodes);
@@ -192,7 +192,7 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void oneThatCannotBeComparedNeverRunsAgainAndItsResultCanBeRead() {
+    void anEarlyRequestThatCannotBeComparedNeverRunsAgainAndItsResultCanBeRead() {
         Desk desk = find("ann");
         Desk never = client.<Desk>newPromise().promise().as(Desk.class);
         var _ = old.send("key", 0, () -> desk.setNext(never));
@@ -204,7 +204,7 @@ class EarlyRequestsTest extends ClientTestBase {
     }
 
     @Test
-    void oneWithTooManyPromisesMatchesNoRetry() {
+    void anEarlyRequestWithTooManyPromisesMatchesNoRetry() {
         Counter counter = client.await(client.create("counter", Counter.class, Blueprint.of(Counting.class)));
         Desk slow = slowly("ann", A_WHILE);
         var desks = Set.of(

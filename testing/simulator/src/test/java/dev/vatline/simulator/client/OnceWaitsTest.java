@@ -9,6 +9,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import java.time.Duration;
@@ -23,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code once} waits in its caller for the promises from outside its block, and is then an ordinary request. */
 class OnceWaitsTest extends ClientTestBase {
+    interface Picker extends Remote {
+        Desk pick();
+    }
+
     private static final Duration A_WHILE = Duration.ofSeconds(2);
 
     private final Client operator = world.client("south");
@@ -41,7 +46,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void itReturnsWhenItsPromiseHasSettledAndBeforeItsResult() {
+    void onceReturnsWhenItsPromiseHasSettledAndBeforeItsResult() {
         resolveLater();
         Promise<Integer> result = client.once("key", () -> slow.note(1));
 
@@ -51,7 +56,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void itTakesNoTimeIfItsReferencesHaveSettledOrAreMadeInItsBlock() {
+    void onceTakesNoTimeIfItsReferencesHaveSettledOrAreMadeInItsBlock() {
         assertThat(millisFor(() -> {
                     client.once("known", () -> cy.setNext(bob));
                     client.once("inside", () -> find("cy").setNext(find("bob").next()));
@@ -138,7 +143,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void itStopsWaitingWhenItsClientEnds() {
+    void onceStopsWaitingWhenItsClientEnds() {
         world.after(A_WHILE, client::abort);
 
         Promise<Integer> result = client.once("key", () -> slow.note(1));
@@ -185,7 +190,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void itDoesNotWaitForTheDirectoryOnceItsVatHasBeenFound() {
+    void onceDoesNotWaitForTheDirectoryOnceItsVatHasBeenFound() {
         upTo(12).forEach(number -> desk(operator, "near-" + number, 0));
         var desks = upTo(12).stream()
                 .map(number -> client.await(find("near-" + number)))
@@ -223,7 +228,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void whatItUsesCanBeReleasedAsSoonAsItReturns() {
+    void whatOnceUsesCanBeReleasedAsSoonAsItReturns() {
         resolveLater();
         Promise<Void> result = client.once("key", () -> slow.setNext(cy));
         List.of(cy, slow, result).forEach(client::release);
@@ -234,7 +239,7 @@ class OnceWaitsTest extends ClientTestBase {
     }
 
     @Test
-    void itIsSentThoughItsPromiseFails() {
+    void aRequestIsSentThoughItsPromiseFails() {
         world.after(A_WHILE, () -> decision.resolver().reject(new Refusal("no")));
         Promise<Void> passing = client.once("passing", () -> cy.setNext(slow));
         Promise<Integer> calling = client.once("calling", () -> slow.note(1));
@@ -279,6 +284,70 @@ class OnceWaitsTest extends ClientTestBase {
         });
 
         assertThat(client.await(result)).isOne();
+    }
+
+    @Test
+    void aProgramWhoseTargetNeedsAnAnswerOfItsOwnCanBeRunAgain() {
+        Supplier<Promise<Integer>> program = () -> {
+            Desk ledger = client.await(find("ann"));
+            Desk payee = pickedAfter(() -> ledger.tell(2));
+            Promise<Integer> result = client.once("key", () -> {
+                ledger.tell(1);
+                return payee.note(1);
+            });
+            payee.tell(2);
+            return result;
+        };
+        assertThat(client.await(program.get(), A_WHILE)).isOne();
+        client = process.restart();
+        assertThat(client.await(program.get(), A_WHILE)).isOne();
+        world.run(A_WHILE);
+
+        assertThat(operator.await(annsDesk.notes())).containsExactly(2L, 1L, 2L);
+        assertThat(client.await(find("cy").notes())).containsExactly(1L, 2L, 2L);
+    }
+
+    @Test
+    void aRepeatWhoseTargetNeedsAnAnswerGetsItsResultThoughThatIsCalledAtOnce() {
+        client.await(client.once("key", cy::another));
+        Desk payee = pickedAfter(() -> {});
+
+        Desk repeat = client.once("key", payee::another);
+        repeat.tell(1);
+
+        assertThat(client.await(repeat.notes(), A_WHILE)).containsExactly(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetryRunsOnceThoughACrashFollowedTheDecisionOfItsTarget(boolean isOfStage) {
+        Supplier<Promise<Integer>> attempt = () -> {
+            Desk payee = decidedAs(client.await(find("ann")), isOfStage);
+            return client.once("key", () -> payee.note(7));
+        };
+        var _ = attempt.get();
+        client.await(client.export(Desk.Listener.class, Promise::of).hear(1));
+        client = process.restart();
+
+        assertThat(client.await(attempt.get())).isOne();
+        assertThat(operator.await(annsDesk.notes())).containsExactly(7L);
+    }
+
+    private Desk decidedAs(Desk value, boolean isOfStage) {
+        if (isOfStage) {
+            return client.promise(CompletableFuture.completedFuture(value)).as(Desk.class);
+        }
+        Deferred<Desk> own = client.newPromise();
+        own.resolver().resolve(value);
+        return own.promise().as(Desk.class);
+    }
+
+    private Desk pickedAfter(Runnable task) {
+        return client.export(Picker.class, () -> {
+                    task.run();
+                    return find("cy");
+                })
+                .pick();
     }
 
     private Promise<Integer> noteAtBoth(Duration timeout) {

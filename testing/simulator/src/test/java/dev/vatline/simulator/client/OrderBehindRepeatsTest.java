@@ -142,7 +142,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    void theyFollowACallOnAPromiseThatTheDeadProcessMadeItself() {
+    void callsAfterARepeatFollowACallOnAPromiseThatTheDeadProcessMadeItself() {
         Deferred<Desk> own = client.newPromise();
         own.resolver().resolve(find("bob").next());
         dieDuring(
@@ -179,7 +179,7 @@ class OrderBehindRepeatsTest extends ClientTestBase {
     }
 
     @Test
-    void theyDoNotWaitForTheFirstCallsResult() {
+    void callsAfterARepeatDoNotWaitForTheFirstCallsResult() {
         Desk first = find("ann");
         var _ = client.once("first", first::pending);
         client.awaitSaved();

@@ -66,7 +66,7 @@ class OwnPromiseTypesTest extends ClientTestBase {
             client.await(client.create("teller", Teller.class, Blueprint.of(SavedTeller.class, Optional.empty())));
 
     @Test
-    void whenAVatResolvesIt() {
+    void aPromiseKeepsItsTypeWhenAVatResolvesIt() {
         Deferred<List<Integer>> days = client.newPromise();
         Deferred<Receipt> receipt = client.newPromise();
         Deferred<Teller> same = client.newPromise();
@@ -81,7 +81,7 @@ class OwnPromiseTypesTest extends ClientTestBase {
     }
 
     @Test
-    void whenTheClientDoes() {
+    void aPromiseKeepsItsTypeWhenItsClientResolvesIt() {
         Desk desk = desk(client, "desk", WEST);
         Deferred<Integer> count = client.newPromise();
         Deferred<Teller> same = client.newPromise();

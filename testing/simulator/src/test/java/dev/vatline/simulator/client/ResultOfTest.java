@@ -36,7 +36,7 @@ class ResultOfTest extends ClientTestBase {
     }
 
     @Test
-    void itWaitsForAResultThatHasNotSettled() {
+    void resultOfWaitsForAResultThatHasNotSettled() {
         var _ = client.once("key", () -> find().pending());
         client.awaitSaved();
         client = process.restart();
@@ -62,7 +62,7 @@ class ResultOfTest extends ClientTestBase {
     }
 
     @Test
-    void itGivesTheFirstRequestsFailureAndNoFailureIsListedTwice() {
+    void resultOfGivesTheFirstRequestsFailureAndNoFailureIsListedTwice() {
         Desk first = client.once("key", () -> find().refuse());
         assertFails(() -> client.await(first), THREW, "Refusal");
 
@@ -85,7 +85,7 @@ class ResultOfTest extends ClientTestBase {
     }
 
     @Test
-    void itNeedsVersionSix() {
+    void resultOfNeedsVersionSix() {
         World old = World.plan().regions("east").clusterVersion(Versions.V5).start();
         Client early = old.client("east");
         Desk desk = desk(early, "bob", 0);

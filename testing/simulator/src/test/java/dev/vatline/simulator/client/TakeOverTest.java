@@ -126,7 +126,7 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    void whatItSendsMeanwhileRunsOnceEvenUnderAnotherLeader() {
+    void whatAClientSendsWhileItIsCutOffRunsOnceEvenUnderAnotherLeader() {
         Client other = world.client("west");
         Desk desk = desk(other, "desk", WEST);
         SimulatedClient process = world.clientProcess("unnamed", "east");
@@ -148,7 +148,7 @@ class TakeOverTest extends ClientTestBase {
     }
 
     @Test
-    void itStillExpiresAfterASessionsLifetime() {
+    void anUnnamedSessionWhoseClientIsCutOffExpires() {
         SimulatedClient process = world.clientProcess("unnamed", "east");
         process.client().kernel();
         var cut = cutOff(process);

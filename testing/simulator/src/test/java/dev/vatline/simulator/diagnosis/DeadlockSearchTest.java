@@ -136,12 +136,12 @@ class DeadlockSearchTest {
 
     /** This is a thousandth of three million waits, and of the eighth of 4 GiB that a node gives its search. */
     @Test
-    void itEndsADeadlockAmongVeryManyWaits() {
+    void aSearchEndsADeadlockAmongVeryManyWaits() {
         assertEndsADeadlockAmong(3000);
     }
 
     @Test
-    void itEndsADeadlockWhileAKernelThatHasNoPartInItIsDown() {
+    void aSearchEndsADeadlockWhileAKernelThatHasNoPartInItIsDown() {
         World world = World.plan().regions("east").nodesPerRegion(4).replicas(1).start();
         Client client = world.clientProcess("caller", "east", options -> options.onKernel(0))
                 .client();

@@ -65,7 +65,7 @@ class LostAuditEntriesTest {
     }
 
     @Test
-    void itOutlivesAllOfTheMapsDisksAsTheTokenDoes() {
+    void theEntryOfATokenOutlivesAllOfTheMapsDisksAsTheTokenDoes() {
         IntStream.range(0, 40).forEach(number -> issue("teller-" + number));
         world.run(A_WHILE);
         world.node("east-0")

@@ -52,7 +52,7 @@ class FormatsTest {
         assertThat(Files.readAllLines(found))
                 .as("""
                     The code that writes these forms has changed. If their bytes have, and version %d has been released, add a version
-                    as journal/rolling-upgrades.md says. Then, or otherwise, run: cp testing/simulator/%s testing/simulator/%s
+                    as journal/design/rolling-upgrades.md says. Then, or otherwise, run: cp testing/simulator/%s testing/simulator/%s
                     """, version, found, kept)
                 .containsExactlyInAnyOrderElementsOf(Files.exists(kept) ? Files.readAllLines(kept) : List.of());
     }

@@ -2,6 +2,7 @@ package dev.vatline.simulator.fuzz;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.HeapRows;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;

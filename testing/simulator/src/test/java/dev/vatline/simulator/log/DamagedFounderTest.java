@@ -22,7 +22,7 @@ final class DamagedFounderTest {
     }
 
     @Test
-    void withoutThatWordItNeedsNoOperatorEither() {
+    void aDamagedFounderNeedsNoOperatorWithoutTheKeepersWord() {
         damageTheFirstToJoin(true);
 
         group.awaitHealth();

@@ -40,6 +40,7 @@ final class GateStorm {
     private boolean mayHarm;
     private long mendingNanos;
     private boolean hasBegunJointStep;
+    private boolean isHealing;
 
     GateStorm(long seed) {
         this(seed, seed % 5 == 0 ? 1 : 3, seed % 5 == 1);
@@ -62,7 +63,7 @@ final class GateStorm {
             Message message = Packets.decode(packet);
             commits.sent(message);
             Members members = changedMembers(message);
-            if (members != null && members.isGrowing() && !hasBegunJointStep) {
+            if (members != null && members.isGrowing() && !hasBegunJointStep && !isHealing) {
                 hasBegunJointStep = true;
                 aim = 0.7;
             }
@@ -462,6 +463,7 @@ final class GateStorm {
     }
 
     private void heal() {
+        isHealing = true;
         aim = 0;
         mayHarm = false;
         keepers.promptness = 1;
@@ -470,6 +472,7 @@ final class GateStorm {
         group.await("the end of all moves", () -> keepers.isSettled() && group.isHealthy());
         group.commit(2);
         group.awaitHealth();
+        isHealing = false;
     }
 
     private Machine anyMember() {

@@ -39,7 +39,7 @@ final class HungDiskTest {
     }
 
     @Test
-    void itLosesItsVoteUntilTheDiskAnswers() {
+    void aReplicaWithAHungDiskLosesItsVoteUntilTheDiskAnswers() {
         setSyncSeconds(third, 30);
         group.commit(20);
         third.disk.setSyncNanos(200_000, 1_000_000);

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ReorderingTest {
     @ParameterizedTest
     @CsvSource({"50000, 0.01", "50000, 0.2", "5000000, 0.05"})
-    void itCatchesUp(long jitterNanos, double loss) {
+    void aDistantFollowerCatchesUpThoughPacketsAreLostAndReordered(long jitterNanos, double loss) {
         for (long seed = 0; seed < 3; seed++) {
             Group group = Group.started(seed, 3, LogTuning.TINY);
             group.ledger.valueBytes = 1000;

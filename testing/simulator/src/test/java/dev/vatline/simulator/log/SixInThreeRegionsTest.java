@@ -68,6 +68,26 @@ class SixInThreeRegionsTest {
         group.await("the neighbour's lead", () -> group.leader() == group.machine(3));
     }
 
+    @Test
+    void aLeaderStopsExpectingAHandoverOnceItsSuccessorIsAbsent() {
+        Machine leader = group.leader();
+        Machine successor = group.machine(3);
+        group.tap = (_, packet) -> {
+            if (Packets.decode(packet) instanceof Message.TakeOver) {
+                group.timeline.after(0, successor::losePower);
+            }
+        };
+        leader.replica.wishes().setPreferredLeader(successor.id);
+        group.await("the request to take over", () -> !successor.isUp());
+
+        write();
+        assertThat(leader.leadership.mayBeHandingOver()).isTrue();
+
+        write();
+        assertThat(leader.status().voters()).contains(successor.id);
+        assertThat(leader.leadership.mayBeHandingOver()).isFalse();
+    }
+
     private void write() {
         for (int batch = 0; batch < BATCHES; batch++) {
             group.leader().write();

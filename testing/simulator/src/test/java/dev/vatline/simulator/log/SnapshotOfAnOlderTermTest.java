@@ -27,7 +27,7 @@ class SnapshotOfAnOlderTermTest {
     }
 
     @Test
-    void theyDoAfterAnOverrideAndHaveLostNothing() {
+    void theOtherTwoGoOnAfterAnOverrideAndHaveLostNothing() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             loseTheThird(seed);
             group.machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.overrideGate());

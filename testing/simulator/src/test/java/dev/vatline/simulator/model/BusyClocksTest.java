@@ -54,7 +54,7 @@ class BusyClocksTest {
     private Desk desk;
 
     @Test
-    void itsCallsHoldUpNoVatThatUsesTimeOnItsKernelOrThePeer() {
+    void aClientsCallsHoldUpNoVatThatUsesTimeOnItsKernelOrThePeer() {
         start(3, 1);
         List<Integer> before = ticks();
 
@@ -96,7 +96,7 @@ class BusyClocksTest {
 
     @ParameterizedTest
     @CsvSource({"1,0", "1,1", "3,0", "3,1"})
-    void itsCallSeesTheTrueTimeAfterTwoNodesHaveSlept(int replicas, int kernel) {
+    void aClientsCallSeesTheTrueTimeAfterTwoNodesHaveSlept(int replicas, int kernel) {
         start(replicas, kernel);
         world.suspend(world.nodes().subList(0, 2), Duration.ofDays(2));
 
@@ -122,7 +122,7 @@ class BusyClocksTest {
     }
 
     @Test
-    void itsLargeCallsOvertakeNoSmallOnes() {
+    void aClientsLargeCallsOvertakeNoSmallOnes() {
         start(3, 0);
         List<String> notes = IntStream.range(0, 20)
                 .mapToObj(note -> note + "x".repeat(note % 5 == 4 ? 20_000 : 1))

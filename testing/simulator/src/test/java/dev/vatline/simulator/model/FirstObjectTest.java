@@ -45,14 +45,14 @@ class FirstObjectTest {
     private final Client client = World.plan().regions("east").start().client("east");
 
     @Test
-    void oneThatComesLaterIsAnotherObject() {
+    void anObjectOfTheSameClassThatComesLaterIsAnotherObject() {
         Level level = client.create("levels", Level.class, Blueprint.of(SavedLevel.class, 100, "900", false));
 
         assertThat(client.await(level.limit())).isEqualTo(100);
     }
 
     @Test
-    void oneThatComesFirstIsRefused() {
+    void anObjectOfTheSameClassThatComesFirstIsRefused() {
         Level level = client.create("levels", Level.class, Blueprint.of(SavedLevel.class, 100));
 
         assertThatThrownBy(() -> client.await(level.limit())).hasMessageContaining("before it called super()");

@@ -84,7 +84,7 @@ class OutdatedCopiesTest {
             EMPTY_AFTER_REPLACING    | [carried over] null
             CHANGE_AND_REMOVE        | null null
             """)
-    void aUseThatLosesNothingDoesNot(Use use, String rows) {
+    void aUseThatLosesNothingDoesNotFailTheTurn(Use use, String rows) {
         assertThat(client.await(book.credit(use))).isEqualTo(rows);
     }
 }

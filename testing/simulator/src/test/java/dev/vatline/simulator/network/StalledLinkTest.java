@@ -46,7 +46,7 @@ class StalledLinkTest {
     }
 
     @Test
-    void itDoesSoBeforeAnyCallWaits() {
+    void statusNamesADeadLinkBeforeAnyCallWaits() {
         world.network()
                 .partition(
                         List.of(world.leaderOf(1).host()),

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.node;
 
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -12,16 +15,23 @@ import dev.vatline.node.admin.EarlyPacketCounts.Outcome;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.oracle.Ablation;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import dev.vatline.simulator.node.RunAheadTest.Station;
 import dev.vatline.simulator.node.RunAheadTest.Stop;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +41,10 @@ class EarlyBatchesAndNewLeadersTest {
     private static final int SENDER = 3;
     private static final int NEIGHBOUR = 4;
     private static final int GAP_MILLIS = 8;
+    private static final int STALL_SEEDS = 24;
+
+    /** A stall between an early packet and its batch still loses that batch. */
+    private static final int FEW_RESTARTS = 2;
 
     @ParameterizedTest
     @ValueSource(ints = {480, 540, 600})
@@ -81,6 +95,50 @@ class EarlyBatchesAndNewLeadersTest {
         pair.assertTheFirstLeaderRunsAhead();
     }
 
+    @Test
+    void randomStallsLoseNoCallAndSeldomRestartTheNeighbour() {
+        assertThat(restartsIn(new RandomStall())).isLessThanOrEqualTo(FEW_RESTARTS);
+    }
+
+    @Test
+    void randomStallsRestartTheNeighbourIfALeaderTrustsOldAnswers() throws ReflectiveOperationException {
+        ClassDesc owner = ClassDesc.of("dev.vatline.node.ahead.LeaderFinality");
+        Ablation trusting = new Ablation(
+                "dev.vatline.node.ahead.LeaderFinality",
+                "noteStoreTime",
+                code -> code.aload(0)
+                        .lload(1)
+                        .invokevirtual(owner, Ablation.ORIGINAL, MethodTypeDesc.of(CD_void, CD_long))
+                        .aload(0)
+                        .iconst_0()
+                        .putfield(owner, "wasLastStoreStuck", CD_boolean)
+                        .return_());
+
+        assertThat(restartsIn(trusting.copyOf(RandomStall.class))).isGreaterThan(FEW_RESTARTS);
+    }
+
+    private static long restartsIn(LongFunction<Boolean> run) {
+        return LongStream.rangeClosed(1, STALL_SEEDS).filter(run::apply).count();
+    }
+
+    /** Stalls the leader at any moment, for about as long as an election takes. Returns whether its neighbour started over. */
+    public static final class RandomStall implements LongFunction<Boolean> {
+        @Override
+        public Boolean apply(long seed) {
+            SplittableRandom dice = new SplittableRandom(seed);
+            Pair pair = new Pair(World.plan()
+                    .seed(seed)
+                    .programs(Stop.class.getClassLoader())
+                    .replicas(3));
+            pair.keepCalling(dice.nextInt(200, 900));
+            pair.world.run(Duration.ofNanos(dice.nextLong(GAP_MILLIS * 1_000_000L)));
+            pair.stall(dice.nextInt(900, 1400));
+            pair.keepCalling(1_600);
+            pair.assertEveryCallRunsOnce();
+            return pair.reportOf(NEIGHBOUR).term() > 1;
+        }
+    }
+
     private static final class Pair {
         final World world;
         final SimulatedNode leader;
@@ -90,9 +148,11 @@ class EarlyBatchesAndNewLeadersTest {
         private int calls;
 
         Pair(int replicas) {
-            world = World.plan()
-                    .replicas(replicas)
-                    .spreadReplicas()
+            this(World.plan().replicas(replicas));
+        }
+
+        Pair(Plan plan) {
+            world = plan.spreadReplicas()
                     .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions())
                     .start();
             client = world.clientProcess("client", "east", options -> options.onKernel(1))
@@ -151,9 +211,13 @@ class EarlyBatchesAndNewLeadersTest {
             assertThat(sentEarly()).isGreaterThan(before);
         }
 
-        void assertOnlyTheSenderHasANewTerm() {
+        void assertEveryCallRunsOnce() {
             world.run(Duration.ofSeconds(4));
             assertThat(client.await(neighbour.visits())).isEqualTo(calls);
+        }
+
+        void assertOnlyTheSenderHasANewTerm() {
+            assertEveryCallRunsOnce();
             assertThat(reportOf(SENDER).term()).isGreaterThan(1);
             assertThat(reportOf(NEIGHBOUR).term()).as("the neighbour's term").isEqualTo(1);
         }

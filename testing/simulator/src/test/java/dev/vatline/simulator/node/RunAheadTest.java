@@ -42,7 +42,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -383,7 +382,7 @@ class RunAheadTest {
     }
 
     @Test
-    void oneThatGivesUpNoCommitLetsNoTurnCountTwice() {
+    void anOverrideThatGivesUpNoCommitLetsNoTurnCountTwice() {
         assertOneRunCountsAfterAnOverrideOfTheMap(_ -> {});
     }
 
@@ -397,8 +396,11 @@ class RunAheadTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The map does not know that it has lost commits", withExceptions = AssertionError.class)
     void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
+        assertPutBackMapShutsTheNeighbour();
+    }
+
+    final void assertPutBackMapShutsTheNeighbour() {
         Client witness = westernClientOn(5);
         Station neighbour = witness.await(witness.lookup("station-5", Station.class));
         List<SimulatedNode> keepers = holdersOf(0);
@@ -576,7 +578,7 @@ class RunAheadTest {
 
     /** Kernel 5 never hears that the batch was final, and the new leader's list of aborted batches names its term. */
     @Test
-    void whatItHadKeptIsKeptThere() {
+    void aFinalBatchIsKeptByANeighbourThatNeverHeardOfItsFinality() {
         warm();
         SimulatedNode first = world.leaderOf(4);
         List<SimulatedNode> doomed = holdersOf(4);

@@ -1,11 +1,20 @@
 package dev.vatline.simulator.node;
 
 import dev.vatline.base.Versions;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The same before the raise to version 6, when batches carry undo rows. */
 class RunAheadWithUndoRowsTest extends RunAheadTest {
     @Override
     int clusterVersion() {
         return Versions.V6 - 1;
+    }
+
+    @Test
+    @Override
+    @ExpectedToFail(value = "Keepers tell of their restarts only from version 6", withExceptions = AssertionError.class)
+    void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
+        assertPutBackMapShutsTheNeighbour();
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class StoppingNodeTest {
     /** It may wait so for minutes, while its posts end. */
     @Test
-    void oneThatHasHandedOverIsNotHealthy() {
+    void aNodeThatHasHandedOverIsNotHealthy() {
         World world = World.plan().regions("east").start();
         Operator operator = new Operator(world, "east");
         operator.awaitHealthy();

@@ -81,7 +81,7 @@ class IntakeTest {
     }
 
     @Test
-    void theyWaitInTheirSocketsAndEachRunsOnce() {
+    void largeRequestsWaitInTheirSocketsAndEachRunsOnce() {
         assertThat(new Run().apply(1)).isFalse();
         assertThat(new Run(24, 2 << 20).apply(1)).isFalse();
     }

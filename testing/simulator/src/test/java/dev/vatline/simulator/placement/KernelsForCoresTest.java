@@ -20,16 +20,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KernelsForCoresTest {
     @Test
     void aNodeHasRoomByItsCoresAndItsHeap() {
-        assertThat(Layout.kernelsFor(1, 64 << 20, 3)).isEqualTo(1);
-        assertThat(Layout.kernelsFor(2, 4L << 30, 3)).isEqualTo(1);
-        assertThat(Layout.kernelsFor(6, 4L << 30, 3)).isEqualTo(4);
-        assertThat(Layout.kernelsFor(6, 1L << 30, 3)).isEqualTo(2);
+        assertThat(Layout.kernelsFor(1, 64 << 20, 3, false)).isEqualTo(1);
+        assertThat(Layout.kernelsFor(2, 4L << 30, 3, false)).isEqualTo(1);
+        assertThat(Layout.kernelsFor(6, 4L << 30, 3, false)).isEqualTo(4);
+        assertThat(Layout.kernelsFor(6, 1L << 30, 3, false)).isEqualTo(2);
     }
 
     @Test
     void aNodeOfALargeClusterLeavesMoreCoresToTheNetwork() {
-        assertThat(IntStream.of(9, 21, 30, 600).map(nodes -> Layout.kernelsFor(8, 8L << 30, nodes)))
+        assertThat(IntStream.of(9, 21, 30, 600).map(nodes -> Layout.kernelsFor(8, 8L << 30, nodes, false)))
                 .containsExactly(5, 3, 2, 2);
+    }
+
+    @Test
+    void aSpreadClusterOfFourCoreMachinesHasOneKernelForEachFromSeventeenNodes() {
+        assertThat(IntStream.of(3, 16, 17, 30).map(nodes -> Layout.kernelsFor(4, 8L << 30, nodes, true)))
+                .containsExactly(2, 2, 1, 1);
     }
 
     @ParameterizedTest

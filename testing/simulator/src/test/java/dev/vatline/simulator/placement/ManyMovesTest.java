@@ -35,7 +35,7 @@ class ManyMovesTest {
     private List<Tally> tallies;
 
     @Test
-    void theyShareCommitsAndSoLeaveByTheThousandInASecond() {
+    void movingVatsShareCommitsAndSoLeaveByTheThousandInASecond() {
         retireAFullKernel(1);
         assertThat(world.runUntil(() -> world.kernel(2).isEmptied(), Duration.ofSeconds(1)))
                 .isTrue();
@@ -65,7 +65,7 @@ class ManyMovesTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void theirCallsRunOnceAndInOrderThroughCrashes(long seed) {
+    void movingVatsCallsRunOnceAndInOrderThroughCrashes(long seed) {
         retireAFullKernel(seed);
         world.injectFaults(Set.of(Fault.CRASH, Fault.POWER_LOSS, Fault.RESET, Fault.PARTITION), Duration.ofMillis(150));
         long[] counts = new long[VATS];

@@ -22,15 +22,30 @@ class SeparateFollowersTest {
     @Test
     void eachReplicaOfANodeHasALoopToItself() {
         ClusterMap map = World.plan().spreadReplicas().kernelsPerNode(2).start().map();
-        GroupLoops loops = new GroupLoops(() -> map, 6, 3);
 
         for (ClusterMap.Member node : map.nodes()) {
+            GroupLoops loops = new GroupLoops(() -> map, node::id, GroupLoops.count(3, 2), 3);
             assertThat(map.kernels().stream()
                             .filter(seat -> seat.replicas().contains(node.id()))
                             .map(seat -> loops.of(seat.kernel())))
                     .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5);
+            assertThat(loops.of(ClusterMetadata.KEEPERS)).isZero();
         }
-        assertThat(loops.of(ClusterMetadata.KEEPERS)).isZero();
+    }
+
+    @Test
+    void amongSixReplicasALeaderKeepsItsUsualLoopAndTheFollowerOfItsRegionTakesTheSpareOne() {
+        ClusterMap map = World.plan().spreadReplicas().replicas(6).start().map();
+
+        for (ClusterMap.Member node : map.nodes()) {
+            GroupLoops loops = new GroupLoops(() -> map, node::id, GroupLoops.count(3, 1), 3);
+            for (ClusterMap.ReplicaSet seat : map.kernels()) {
+                boolean isNextInLine =
+                        seat.replicas().indexOf(node.id()) > 0 && seat.region().equals(node.region());
+                assertThat(loops.of(seat.kernel()))
+                        .isEqualTo(isNextInLine ? 3 : map.regions().indexOf(seat.region()));
+            }
+        }
     }
 
     @Test
@@ -39,7 +54,7 @@ class SeparateFollowersTest {
                 World.plan().spreadReplicas().nodesPerRegion(1).start().map();
         ClusterMap large = World.plan().spreadReplicas().start().map();
         AtomicReference<ClusterMap> map = new AtomicReference<>(small);
-        GroupLoops loops = new GroupLoops(map::get, 3, 3);
+        GroupLoops loops = new GroupLoops(map::get, large.kernel(8).replicas()::getFirst, GroupLoops.count(3, 1), 3);
         assertThat(loops.of(8)).isZero();
 
         map.set(large);

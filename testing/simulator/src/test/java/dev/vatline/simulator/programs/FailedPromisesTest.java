@@ -140,7 +140,7 @@ class FailedPromisesTest {
 
     @ParameterizedTest
     @EnumSource
-    void itsFailureIsThereToSee(Way way) {
+    void aFailedPromisesFailureIsThereToSee(Way way) {
         World world = World.plan().regions("east").nodesPerRegion(2).replicas(1).start();
         Client client = world.client("east");
         Router ann =

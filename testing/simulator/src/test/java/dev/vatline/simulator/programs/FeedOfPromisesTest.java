@@ -226,7 +226,7 @@ class FeedOfPromisesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itsOutcomesFollowThoughTheEntryIsAcknowledgedAndItsVatMovesOrRestarts(boolean moves) {
+    void anEntrysOutcomesFollowThoughTheEntryIsAcknowledgedAndItsVatMovesOrRestarts(boolean moves) {
         World two = World.plan().regions("east").nodesPerRegion(2).replicas(1).start();
         Client reader = two.client("east");
         Hub far = reader.await(

@@ -410,7 +410,7 @@ class FullVatTest {
     }
 
     @Test
-    void itCanBeEmptiedInStepsThoughItKeepsVeryManyFailedCalls() {
+    void aFullVatCanBeEmptiedInStepsThoughItKeepsVeryManyFailedCalls() {
         limit("archive", QUOTA_BYTES);
         IntStream.range(0, 5).forEach(number -> client.await(archive.file(number, page(number))));
         IntStream.range(0, 2000).forEach(_ -> archive.reject(new byte[200]));
@@ -528,7 +528,7 @@ class FullVatTest {
     }
 
     @Test
-    void itCanBeReadAfterAnUpgradeThatAddsAField() {
+    void aFullVatCanBeReadAfterAnUpgradeThatAddsAField() {
         Till shop = fullShop();
         client.await(client.frontDesk()
                 .deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));

@@ -49,7 +49,7 @@ class KilledTurnsTest {
     private final Client client = world.client("east");
 
     @Test
-    void itRunsAfterOneKill() {
+    void aSoundCallRunsAfterOneKill() {
         assertRunsAfter(1);
     }
 
@@ -57,7 +57,7 @@ class KilledTurnsTest {
     @ExpectedToFail(
             value = "two kills look like a turn that halts its node, and only an operator retries that",
             withExceptions = AssertionError.class)
-    void itRunsInTheEndAfterTwo() {
+    void aSoundCallRunsInTheEndAfterTwo() {
         assertRunsAfter(2);
     }
 

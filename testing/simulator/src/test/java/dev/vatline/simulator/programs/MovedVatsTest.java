@@ -117,7 +117,7 @@ class MovedVatsTest {
     }
 
     @Test
-    void itsNewKernelFetchesItsProgramAndFollowsUpgrades() {
+    void aMovedVatsNewKernelFetchesItsProgramAndFollowsUpgrades() {
         deploy(ShopJars.FIRST, FrontDesk.Intent.DEPLOY);
         Till till = client.create(
                 "a", Till.class, Blueprint.of("Shop").fromProgram("shop").onKernel(0));

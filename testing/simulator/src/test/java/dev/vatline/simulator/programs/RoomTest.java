@@ -185,7 +185,7 @@ class RoomTest {
     }
 
     @Test
-    void thoseWhoWaitAreGivenRoomAfterAPowerCutAndAMove() {
+    void producersThatWaitAreGivenRoomAfterAPowerCutAndAMove() {
         Promise<List<Promise<Void>>> results = source.streamEach(ALL.size());
         world.run(Duration.ofMillis(400));
         world.losePower();

@@ -80,7 +80,7 @@ class StepCertaintyTest {
 
     @ParameterizedTest
     @EnumSource
-    void alsoIfItsVatHasMovedAwayFromItsResult(Way way) {
+    void aStepHasRunThoughItsVatHasMovedAwayFromItsResult(Way way) {
         Promise<String> checked = payer.start(way);
         world.run(Duration.ofSeconds(1));
         client.await(client.frontDesk().move(Move.to("payer", 1, Move.Authority.FORCED)));

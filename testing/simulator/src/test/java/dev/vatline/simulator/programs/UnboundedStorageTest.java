@@ -279,9 +279,7 @@ class UnboundedStorageTest {
     void aVatLeavesRoomOnTheSmallerDisksOfItsKernelsFollowers() {
         World three = World.plan().regions("east").start();
         // Another kernel would log even the calls that are refused, and a log alone is larger than these disks.
-        Client first = three.clientProcess("first", "east", options -> options.onKernel(0))
-                .client();
-        assertRoomIsLeft(three, first);
+        assertRoomIsLeft(three, clientOn(three, "first", 0), three.client("east"));
     }
 
     @Test
@@ -290,11 +288,15 @@ class UnboundedStorageTest {
             withExceptions = AssertionError.class)
     void aVatLeavesRoomOnThemIfItsWritersSessionIsElsewhere() {
         World three = World.plan().regions("east").start();
-        assertRoomIsLeft(three, three.client("east"));
+        assertRoomIsLeft(three, clientOn(three, "first", 1), clientOn(three, "second", 1));
     }
 
-    private void assertRoomIsLeft(World three, Client first) {
-        Client second = three.client("east");
+    private static Client clientOn(World three, String name, int kernel) {
+        return three.clientProcess(name, "east", options -> options.onKernel(kernel))
+                .client();
+    }
+
+    private void assertRoomIsLeft(World three, Client first, Client second) {
         Blueprint blueprint = Blueprint.of(Hoarder.class).onKernel(0);
         Attic hoarder = first.await(first.create("hoarder", Attic.class, blueprint));
         Attic neighbour = second.await(second.create("neighbour", Attic.class, blueprint));

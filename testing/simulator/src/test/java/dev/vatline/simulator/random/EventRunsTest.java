@@ -44,7 +44,7 @@ class EventRunsTest {
 
     @Test
     void theRunsFailIfATurnIsRecordedWithoutItsVersion() throws ReflectiveOperationException {
-        assertCaught("kernel.vat.Turns$View", "noteJar", CodeBuilder::return_, "has the wrong version");
+        assertCaught("kernel.vat.TurnView", "noteJar", CodeBuilder::return_, "has the wrong version");
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ManyTurnsTest {
@@ -60,6 +61,29 @@ class ManyTurnsTest {
                 .client();
         client.await(client.frontDesk().nowMillis());
         assertThat(AuditCopier.offer(kernel, page)).isTrue();
+    }
+
+    @Test
+    void auditCopiesOfOneMillisecondWithTheSameNumberAreAllKept() {
+        World world = World.plan().regions("east").start();
+        List<AuditEntry> page = Stream.of("AaAa", "AaBB", "BBAa")
+                .map(vat -> new AuditEntry(world.now().toEpochMilli(), "ann", "end", vat, "", AuditEntry.DONE))
+                .toList();
+        assertThat(page)
+                .extracting(AuditEntry::number)
+                .containsOnly(page.getFirst().number());
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(AuditCopier.offer(world.kernel(0), page)).isTrue();
+        Client client = world.clientProcess("script", "east", options -> options.onKernel(0))
+                .client();
+        client.await(client.frontDesk().nowMillis());
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(AuditLog.read(new Probe(world.operator("east"), world::await, (_, _) -> {}), Instant.EPOCH)
+                        .entries())
+                .extracting(AuditLog.Line::subject)
+                .containsExactly("AaAa", "AaBB", "BBAa");
     }
 
     /** An inbox that has been emptied uses the same indexes again. */

@@ -126,7 +126,7 @@ class RandomRunsTest {
     }
 
     @Test
-    void oneThatAlwaysGathersForTheLongestTimeIsCaught() throws ReflectiveOperationException {
+    void aKernelThatAlwaysGathersForTheLongestTimeIsCaught() throws ReflectiveOperationException {
         String gathering = "dev.vatline.kernel.flow.Gathering";
         Ablation slow = new Ablation(
                 gathering,

@@ -19,7 +19,7 @@ class SecondFailuresTest {
     }
 
     @Test
-    void oneThatRestartedLaterMayNot() {
+    void aNodeThatRestartedLaterMayNotWait() {
         cutOff("lost", 6);
         failures.restarted("a");
 

@@ -56,8 +56,7 @@ class ServiceRunsTest {
 
     @Test
     void theRunsFailIfAKernelTakesAHintToAVatThatHasEnded() throws ReflectiveOperationException {
-        assertCaught(
-                "kernel.vat.Turns$View", "takeRoot", code -> code.iconst_1().ireturn(), "a POST to a reused name");
+        assertCaught("kernel.vat.TurnView", "takeRoot", code -> code.iconst_1().ireturn(), "a POST to a reused name");
     }
 
     @Test

@@ -23,7 +23,7 @@ class FolderAcceptanceTest {
 
     @ParameterizedTest(name = "check-ins every {0} s, and a start after {1} s")
     @CsvSource({"3, 0", "3, 3", "3, 15", "10, 0", "10, 3"})
-    void itWaitsForANodeThatIsStarting(int checkInSeconds, int startSeconds) {
+    void acceptingWaitsForANodeThatIsStarting(int checkInSeconds, int startSeconds) {
         loseADisk(checkInSeconds);
         var reply = world.operator("east").acceptFolder(NAME);
         world.run(Duration.ofSeconds(startSeconds));
@@ -35,14 +35,14 @@ class FolderAcceptanceTest {
     }
 
     @Test
-    void itFailsForANodeThatHasJustDied() {
+    void acceptingFailsForANodeThatHasJustDied() {
         loseADisk(3);
 
         assertThat(world.await(world.operator("east").acceptFolder(NAME))).isInstanceOf(AdminReply.Unavailable.class);
     }
 
     @Test
-    void itRefusesAnUnknownName() {
+    void acceptingRefusesAnUnknownName() {
         loseADisk(3);
 
         assertThat(world.await(world.operator("east").acceptFolder("nobody")))
@@ -50,12 +50,12 @@ class FolderAcceptanceTest {
     }
 
     @Test
-    void itFailsForANodeThatCannotReachTheMap() {
+    void acceptingFailsForANodeThatCannotReachTheMap() {
         assertFailsWithoutTheMap(3);
     }
 
     @Test
-    void itFailsForANodeThatCannotReachTheMapThoughCheckInsAreRare() {
+    void acceptingFailsForANodeThatCannotReachTheMapThoughCheckInsAreRare() {
         assertFailsWithoutTheMap(30);
     }
 

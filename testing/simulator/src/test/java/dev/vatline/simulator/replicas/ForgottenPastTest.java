@@ -269,7 +269,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void itIsNotClearedByNodesThatWereDownWhileItCommitted() {
+    void theOnlyKeeperIsNotClearedByNodesThatWereDownWhileItCommitted() {
         start(1);
         SimulatedNode keeper = world.node("east-0");
         Image old = keeper.saveDisk();
@@ -417,7 +417,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void itAlsoStopsIfTheyHadNoReceiptsFromTheLastRelease() {
+    void anOldFolderStopsThoughTheAddedNodesHadNoReceiptsFromTheLastRelease() {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         for (String witness : List.of("east-1", "east-2")) {
@@ -430,7 +430,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void itAlsoStopsIfItsMapHasChangedMeanwhile() {
+    void anOldFolderStopsIfItsMapHasChangedMeanwhile() {
         goBackToBeforeTheClusterGrew();
         commitOnTheKeeper(40);
         world.startNode("east-3", "east");
@@ -443,7 +443,7 @@ class ForgottenPastTest {
 
     @ParameterizedTest(name = "its map has changed: {0}, after {1} drains")
     @CsvSource({"false, 1", "true, 1", "false, 2", "true, 2"})
-    void itAlsoStopsIfItsNodeHasSinceBeenDrained(boolean isChanged, int drains) {
+    void anOldFolderStopsIfItsNodeHasSinceBeenDrained(boolean isChanged, int drains) {
         startInTheEast(1);
         SimulatedNode first = world.node("east-0");
         Image old = first.saveDisk();
@@ -575,7 +575,7 @@ class ForgottenPastTest {
     }
 
     @Test
-    void itStopsEachTimeAndTheLatestFolderThenServes() {
+    void anOldFolderStopsEachTimeAndTheLatestFolderThenServes() {
         goBackToBeforeTheClusterGrew();
         Map<SimulatedNode, Image> old = saveDisks(List.of(world.node("east-0")));
         for (int round = 0; round < 2; round++) {

@@ -42,7 +42,7 @@ class FrozenVoterTest {
     }
 
     @Test
-    void itStaysOutIfItsSuccessorNeverReachedTheKeepers() {
+    void aFrozenVoterStaysOutIfItsSuccessorNeverReachedTheKeepers() {
         var _ = cut(third, List.of(other));
         third.restart();
         SimulatedNode successor = freezeAndReplace();
@@ -52,7 +52,7 @@ class FrozenVoterTest {
     }
 
     @Test
-    void itStaysOutIfItWasAloneWithTheThirdAndTheKeepersHaveRestarted() {
+    void aFrozenVoterStaysOutIfItWasAloneWithTheThirdAndTheKeepersHaveRestarted() {
         Cut thirdApart = cut(third, nodesBut(frozen));
         Cut otherApart = cut(other, world.nodes());
         third.restart();

@@ -2,6 +2,7 @@ package dev.vatline.simulator.replicas;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.HeapRows;
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
@@ -17,7 +18,6 @@ import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
-import dev.vatline.simulator.fuzz.HeapRows;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Host;

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The losses that no rule can prevent are loud where they can be, and do not spread. See journal/losses-with-no-fix.md. */
+/** The losses that no rule can prevent are loud where they can be, and do not spread. See journal/design/losses-with-no-fix.md. */
 class LostCommitsTest {
     interface Book extends Remote {
         Promise<Boolean> add(String entry);

@@ -124,7 +124,7 @@ class LostMapVersionsTest {
 
     @ParameterizedTest
     @EnumSource
-    void oneThatReturnsBeforeTheNextChangeBringsThemBack(Loss loss) {
+    void aNodeThatReturnsBeforeTheNextChangeBringsThemBack(Loss loss) {
         start(loss);
         operator.amend(new MetadataChange.Revoke("leaked"));
         suffer(loss);

@@ -51,7 +51,7 @@ class MapInTwoRegionsTest {
     }
 
     @Test
-    void thatRegionCanBeAbandoned() {
+    void theRegionWithOneReplicaOfTheMapCanBeAbandoned() {
         world.nodesIn("west").forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(15));
 

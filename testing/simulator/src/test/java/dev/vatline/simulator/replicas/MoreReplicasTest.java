@@ -139,7 +139,7 @@ class MoreReplicasTest {
     }
 
     @Test
-    void itIsRefusedWhileANodeIsDown() {
+    void growingIsRefusedWhileANodeIsDown() {
         start(World.plan().regions("east").nodesPerRegion(4));
         world.node("east-3").crash();
         world.run(A_WHILE);
@@ -148,7 +148,7 @@ class MoreReplicasTest {
     }
 
     @Test
-    void itIsRefusedBeforeTheRaiseAndStatusDoesNotAskForIt() {
+    void growingIsRefusedBeforeTheRaiseAndStatusDoesNotAskForIt() {
         start(World.plan().regions("east").clusterVersion(Versions.V5));
 
         assertThat(ask(THREE)).asString().contains("Refused", "cluster version 6");

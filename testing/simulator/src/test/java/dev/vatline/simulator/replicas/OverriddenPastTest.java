@@ -121,7 +121,7 @@ class OverriddenPastTest {
     }
 
     @Test
-    void itOutlastsARestartAtOnce() {
+    void anOverrideOutlastsARestartAtOnce() {
         start(3, WESTERN, "west");
         Map<SimulatedNode, Image> old = saveDisks();
         makeCallsToLose();
@@ -308,12 +308,18 @@ class OverriddenPastTest {
         Map<SimulatedNode, Image> old = saveDisks();
         if (isRaisedAfterTheCopy) {
             new Operator(world, region).amend(new MetadataChange.Raise(Versions.V6));
+            if (overrides == 2) {
+                // The raise's last step begins in the east, which would remember it and stop the kernel at its first
+                // override.
+                world.isolate("east");
+            }
             world.run(A_WHILE);
+            assertThat(world.kernel(kernel).version()).isEqualTo(Versions.V6);
         }
         if (overrides == 2) {
             makeCallsToLose();
             putBack(old);
-            override();
+            assertThat(override()).isEqualTo(new AdminReply.Done());
         }
         try (Client client = client()) {
             Scribe aide = client.lookup("aide", Scribe.class);

@@ -99,7 +99,7 @@ class OverrideTest {
 
     /** The operator's node reaches both, so one command would let each go on alone. */
     @Test
-    void itIsRefusedWhileTheLastTwoVotersAreOnlyCutOffFromEachOther() {
+    void anOverrideIsRefusedWhileTheLastTwoVotersAreOnlyCutOffFromEachOther() {
         List<SimulatedNode> holders = cutBetweenTheLastTwoVoters();
         world.run(Duration.ofSeconds(15));
 
@@ -119,7 +119,7 @@ class OverrideTest {
     /** The command takes two seconds, in which the replicas notice the cut. */
     @ParameterizedTest(name = "{0} ms")
     @ValueSource(ints = {1_500, 2_000, 2_500, 3_000, 3_500})
-    void itDoesNotSplitTheLastTwoVotersIfTheirCutIsTooRecentToShow(int cutMillis) {
+    void anOverrideDoesNotSplitTheLastTwoVotersIfTheirCutIsTooRecentToShow(int cutMillis) {
         List<SimulatedNode> holders = cutBetweenTheLastTwoVoters();
         world.run(Duration.ofMillis(cutMillis));
 

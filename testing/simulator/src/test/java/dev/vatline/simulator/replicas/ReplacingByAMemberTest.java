@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplacingByAMemberTest {
     @Test
-    void itIsRefusedWhereADrainWouldBe() {
+    void replacingByAMemberIsRefusedWhereADrainWouldBe() {
         World world = World.plan().regions("east").start();
         Operator operator = new Operator(world, "east");
         world.node("east-2").crash();

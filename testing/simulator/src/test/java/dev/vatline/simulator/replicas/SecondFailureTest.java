@@ -97,7 +97,7 @@ class SecondFailureTest {
     }
 
     @Test
-    void thatWaitEndsWhenThePausedNodeIsRestarted() {
+    void aWaitForAPausedNodeEndsWhenItIsRestarted() {
         restartEarlyInAPause();
         world.run(Duration.ofSeconds(20));
         restart(world.node("east-2"));

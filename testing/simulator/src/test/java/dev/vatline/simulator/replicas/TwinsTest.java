@@ -35,7 +35,7 @@ class TwinsTest {
     }
 
     @Test
-    void oneThatWasSilentLosesTheNameAndExitsWhenItWakes() {
+    void aProcessThatWasSilentLosesTheNameAndExitsWhenItWakes() {
         replaceTheFirst();
 
         first.resume();

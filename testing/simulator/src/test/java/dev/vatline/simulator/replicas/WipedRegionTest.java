@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WipedRegionTest {
     @ParameterizedTest
     @ValueSource(strings = {"east", "south"})
-    void itsKernelsAreNotFoundedAgain(String region) {
+    void aWipedRegionsKernelsAreNotFoundedAgain(String region) {
         World world = World.plan().start();
         world.run(Duration.ofSeconds(1));
         world.nodes().forEach(SimulatedNode::crash);

@@ -118,7 +118,7 @@ class WrongFolderTest {
     }
 
     @Test
-    void itGoesBackIfTheyRestartOnThemWhileItIsOnItsWay() {
+    void aKernelGoesBackIfItsTargetsRestartOnWrongFoldersWhileItIsOnItsWay() {
         start(World.plan(), 1);
         kernel = 2;
         ReplicaSet home = seat();
@@ -241,7 +241,7 @@ class WrongFolderTest {
     }
 
     @Test
-    void itsKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
+    void aMovingKernelServesIfTheRealFolderIsBackBeforeItsOldNode() {
 
         start(World.plan().nodesPerRegion(2).replicas(1), 2);
         SimulatedNode target = world.leaderOf(kernel + 1);

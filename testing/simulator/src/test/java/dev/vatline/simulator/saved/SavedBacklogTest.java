@@ -56,7 +56,7 @@ class SavedBacklogTest {
     }
 
     @Test
-    void itIsNoLongerCountedOnceItIsDelivered(@TempDir Path data) throws IOException {
+    void anOldBacklogIsNoLongerCountedOnceItIsDelivered(@TempDir Path data) throws IOException {
         SavedFolders.copy("format-2-backlog", data);
         try (var cluster = SavedCluster.loneWithoutClassPath(data, WRITTEN.plus(Duration.ofHours(1)))
                         .adopt();

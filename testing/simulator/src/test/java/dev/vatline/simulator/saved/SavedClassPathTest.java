@@ -26,7 +26,7 @@ class SavedClassPathTest {
     }
 
     @Test
-    void theSameWorkFinishesWhenThisBuildLeftIt(@TempDir Path data) {
+    void adoptedVatsFinishTheWorkThatThisBuildLeft(@TempDir Path data) {
         leaveWork(data);
         finishWork(data);
     }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Every release must finish the work in the data folder that is checked in. See docs/storage.md. */
+/** Every release must finish the work in the data folder that is checked in. See docs/internals/storage.md. */
 class SavedFolderTest {
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final List<String> LETTERS =

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every release must finish the work in the folders of three nodes that are checked in. See docs/storage.md. */
+/** Every release must finish the work in the folders of three nodes that are checked in. See docs/internals/storage.md. */
 class SavedReplicasTest {
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final Blueprint SHOP = Blueprint.of("Shop").fromProgram("shop");

@@ -56,7 +56,7 @@ class SavedWideReferencesTest {
 
     @Test
     @ExpectedToFail(withExceptions = AssertionError.class)
-    void oneThatWasExportedUnderANarrowInterfaceHasOnlyItsMethods(@TempDir Path data) throws IOException {
+    void aReferenceThatWasExportedUnderANarrowInterfaceHasOnlyItsMethods(@TempDir Path data) throws IOException {
         try (var cluster = open(data);
                 Client client = cluster.client(options -> options)) {
             Viewer viewer = client.await(client.lookup("purse", Viewer.class).viewer());

@@ -100,7 +100,7 @@ class LeakAndLoopTest extends Scenario {
     @Test
     void case20_passingTheSameThingsOverAndOverGrowsNothing() {
         // Turn it on after a change to retirement, to show a slower leak. Its gain was not measured. See
-        // journal/switches.md.
+        // journal/design/switches.md.
         int turns = layout == Layout.SPREAD || Boolean.getBoolean("million") ? 1_000 : 50;
         c.makes("x", a);
         c.promises("p", a);

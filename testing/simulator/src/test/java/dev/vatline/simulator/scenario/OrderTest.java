@@ -100,7 +100,7 @@ class OrderTest extends Scenario {
     }
 
     @Test
-    void case05_whenTheAccountIsStillAPromise() {
+    void case05_aTransferFollowsTheOpeningOfAnAccountThatIsStillAPromise() {
         d.promises("r", a);
         c.makes("account", d);
         Cut slow = stage.freeze(a, d);
@@ -116,7 +116,7 @@ class OrderTest extends Scenario {
     }
 
     @Test
-    void case05_whenTheAccountIsTheResultOfACallThatHasNotArrived() {
+    void case05_aTransferFollowsTheOpeningOfAnAccountWhoseCallHasNotArrived() {
         Cut slow = stage.freeze(a, c);
 
         a.does(turn -> {
@@ -130,7 +130,7 @@ class OrderTest extends Scenario {
     }
 
     @Test
-    void case05_whenTheAccountIsPassedOnToItsOwnVat() {
+    void case05_aTransferFollowsTheOpeningOfAnAccountThatIsPassedOnToItsOwnVat() {
         c.makes("r", a);
 
         openAndHandOver(atB -> atB.get("C").tell(atC -> atC.argument(0).say("transfer"), atB.argument(0)));

@@ -2,6 +2,7 @@ package dev.vatline.simulator.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.HeapRows;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.load.ShedOrder;
@@ -11,7 +12,6 @@ import dev.vatline.node.metadata.Founding;
 import dev.vatline.node.metadata.Layout;
 import dev.vatline.node.metadata.Placement;
 import dev.vatline.node.metadata.Self;
-import dev.vatline.simulator.fuzz.HeapRows;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Host;
@@ -95,7 +95,7 @@ class OldFirstTokenTest implements MapLeader.Outlet {
                 60_000,
                 /* widensMap= */ true,
                 this);
-        keeper.elected(OVERRIDE_TERM, true, OVERRIDE_TERM);
+        keeper.elected(OVERRIDE_TERM, true);
         return keeper;
     }
 

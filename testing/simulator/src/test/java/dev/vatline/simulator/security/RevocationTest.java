@@ -122,7 +122,7 @@ class RevocationTest {
     }
 
     @Test
-    void whatItConfirmsOnAFullDiskOutlivesAPowerCut() {
+    void whatANodeConfirmsOnAFullDiskOutlivesAPowerCut() {
         world.run(Duration.ofSeconds(5));
         world.node(stray).fillDisk(true);
         long version = revoke();
@@ -139,7 +139,7 @@ class RevocationTest {
     }
 
     @Test
-    void itConfirmsNoMapThatHasOutgrownItsRoomOnAFullDisk() {
+    void aNodeConfirmsNoMapThatHasOutgrownItsRoomOnAFullDisk() {
         world.node(stray).fillDisk(true);
         int roomBytes = 5 * world.node(stray).metadata().encode().length;
         for (int i = 0; world.node(keepers.getFirst()).metadata().encode().length < roomBytes; i++) {
@@ -288,7 +288,7 @@ class RevocationTest {
     }
 
     @Test
-    void itCanBeRevokedWhileTheMapHasNoLeader() {
+    void aTokenCanBeRevokedWhileTheMapHasNoLeader() {
         keepers.subList(0, 2).forEach(name -> world.node(name).crash());
 
         assertThat(denyEverywhere(List.of())).containsExactlyInAnyOrderElementsOf(keepers.subList(0, 2));

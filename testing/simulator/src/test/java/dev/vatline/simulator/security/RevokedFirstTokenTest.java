@@ -28,7 +28,7 @@ class RevokedFirstTokenTest {
     private World world = World.plan().regions("east").foundedByInit().start();
 
     @Test
-    void itCannotFoundAClusterOnNodesThatAllStartEmpty() {
+    void aRevokedFirstTokenCannotFoundAClusterOnNodesThatAllStartEmpty() {
         revokeIt();
         world.nodes().forEach(SimulatedNode::destroy);
 
@@ -38,7 +38,7 @@ class RevokedFirstTokenTest {
     }
 
     @Test
-    void itDoesNotComeBackWithASecondRestoreFromOneConfiguration(@TempDir Path folder) {
+    void aRevokedFirstTokenDoesNotComeBackWithASecondRestoreFromOneConfiguration(@TempDir Path folder) {
         Restore backup = Backups.take(world, folder);
         world = World.plan().regions("east").restoring(backup).start();
         revokeIt();

@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Histories in which a caller has one object of an ordinary vat, but two of a service's lane. */
 class SeparateLaneObjectsTest {
@@ -161,7 +160,6 @@ class SeparateLaneObjectsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A reference from before the raise has no kin", withExceptions = AssertionError.class)
     void aLaneKeepsTheOrderOnAReferenceFromBeforeTheRaise() {
         assertThatALaneKeepsTheOrder(History.RAISE);
     }

@@ -1,0 +1,51 @@
+# A starved leader that falls behind
+
+**Problem.** On [30 four-core machines](../measurements/where-the-time-goes.md#thirty-machines-after-the-changes) at the peak, a kernel's loop ran 62% of the time. A machine that lost 30 to 49% of its time kept its lead, and its backlog grew to 20 s.
+Two rules left it there. A machine counted as slow only when its timers lost a third of the time. And a slow leader handed over only within its region, where a spread kernel of three replicas has no follower.
+The balancer could copy the kernel to a neighbour, but only from about 41%, and after 6 to 10 s.
+
+## The rule
+
+A spread kernel is **behind** once every step for half a second has left work undone. It goes to another region, by the usual handover, when all of these hold.
+
+| Condition | Why |
+|---|---|
+| The kernel is behind. | A hop through a leader in another region costs up to 80 ms more. Stalls alone cost less. |
+| Its machine is slow. While a kernel is behind, stalls of 15% are enough for that. | A kernel that is too busy for a healthy machine would be behind anywhere. Stalls that the node's own load causes do not count, so an overloaded cluster moves nothing. |
+| The successor's machine is steady, the loop that it has there is under 40% busy, and none of that node's own kernels has been behind for 5 s. | Two kernels on one loop would both fall behind. |
+| The leader is in the kernel's own region. | A successor inherits the backlog, and must not pass it on. |
+
+The lead comes back when the machine has not stalled for 10 s. That time doubles, up to 320 s, if it falls behind again within a minute. The successor keeps the lead through its own small stalls, for as long as it keeps up.
+
+No packet changes. A follower with no slack just calls itself usual where it would have said steady. So that this does not disturb [the succession](dealing-out-leaders.md), a leader that stops now ranks its steady and usual followers alike.
+The handover already [sends nothing early](starting-over.md#a-leader-that-is-replaced-while-it-lives) from the moment that it holds its batches, so no neighbour starts over.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Hand over on a backlog alone | One hog, or a benchmark with a closed loop, would send its kernel round the regions. |
+| The age of the oldest mail | It needs a mark in each vat, and misses a backlog that waits in sockets and links. The unbroken spell of work was already seen in [the longest tails](loops-for-followers.md#the-tail). |
+| A lower limit for slowness, with no backlog | Light kernels on mildly starved machines would move for nothing. |
+| A new kind of fitness for a node with no slack | It is a new form in a packet, for the same effect. |
+| Five seconds of doubt after each request to take over | The rule that asks whether the successor has declined does that job with no timer. |
+
+## Measured
+
+In `StarvedLeaderTest`, one of six simulated kernels has calls for 68% of its loop, besides their packets, and its machine stops for 15 ms in every 50. The slowest call is about 100 ms before that.
+Without the rule, calls took 3.5 s after half a minute, and were still slowing. With it the lead moves once, calls then take under 450 ms, and the lead returns when the stalls end. No other kernel gets a new term, with three replicas or six.
+A first draft with 75% had a slowest call of 1.4 s around the handover, and 280 ms after it. Without the test of slack, both tests of an overloaded cluster move a lead.
+
+## What is left
+
+- **With no loops for followers,** as on two cores, busy nodes have no slack to offer, and a starved leader stays behind until the balancer moves it.
+- A kernel whose turns take over half a millisecond rests between portions, so it may never count as behind.
+- A follower of 0.5.0 calls itself steady whatever its slack.
+
+## Second reading
+
+A model that had not written it read the rule, and put it in random runs. In `StarvedRunsTest`, one kernel that runs ahead is kept busy while its machine stalls for 24 to 30% of the time. When its leader asks a successor to take over, one of the two is usually killed, paused or cut off, or loses power.
+Other faults and the raise go on beside that. Every answer, every replica's rows and the neighbours' books are checked. The test fails if the rule does not fire.
+All of 130 seeds passed, and 105 of them had the handover.
+
+It also read every use of a group's loop, now that a group which a node does not hold has no fixed one. A replica is opened or deleted only on a loop that has been fixed, and any other loop finds no replica and refuses. So one group's work cannot run on two threads.

@@ -1,0 +1,166 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.platform.wire.TokenKey;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
+import dev.vatline.values.service.ServicePolicy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A holder with a rate has two vats call a service, some calls with deadlines, while all three move. The service has no worker until the
+ * world has healed. By then each deadline must have ended its call unattempted, and the vats must take turns with the rest.
+ */
+final class SharingTraffic {
+    private static final List<String> VATS = List.of("batching", "patient");
+    private static final String HOLDER = "rated";
+    private static final int RATE = 10;
+    private static final int BATCH_CALLS = 16;
+    private static final int LATER_CALLS = 4;
+    private static final int MOST_DEADLINE_MILLIS = 2_000;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private record Order(int number, boolean hasDeadline, Promise<String> outcome) {}
+
+    private final World world;
+    private final SplittableRandom dice;
+    private final List<Integer> kernels;
+    private final Client admin;
+    private final Client rated;
+    private final List<Sharer> vats;
+    private final List<Order> orders = new ArrayList<>();
+    private final List<Integer> attempts = new ArrayList<>();
+    private boolean isFinishing;
+
+    SharingTraffic(
+            World world,
+            Setting setting,
+            UnaryOperator<ClientOptions> options,
+            Function<MetadataChange, CompletableFuture<Void>> amend) {
+        this.world = world;
+        dice = new SplittableRandom(setting.seed() * 131);
+        kernels = world.kernelIds();
+        String secret = TokenKey.PREFIX + HOLDER;
+        world.await(amend.apply(new MetadataChange.Issue(
+                new Token(HOLDER, Tokens.digest(secret), new Grant(HOLDER, false, Grant.ALL)))));
+        world.await(amend.apply(new MetadataChange.Rate(HOLDER, Optional.of(RATE))));
+        world.createService(Sharer.SERVICE, ServicePolicy.DEFAULT.withConcurrency(1));
+        admin = world.clientProcess("sharing", "east", options).client();
+        VATS.forEach(name -> admin.await(admin.create(name, Sharer.class, Blueprint.of(Sharer.Vat.class))));
+        rated = world.clientProcess(
+                        HOLDER, "east", given -> options.apply(given).withToken(secret))
+                .client();
+        vats = VATS.stream()
+                .map(name -> rated.await(rated.lookup(name, Sharer.class)))
+                .toList();
+    }
+
+    void start() {
+        actSoon(BATCH_CALLS);
+    }
+
+    /** Comes once the world has healed, and leaves no vat or client behind. */
+    void finish() {
+        isFinishing = true;
+        while (orders.stream().filter(order -> !order.hasDeadline).count() < BATCH_CALLS) {
+            order(vats.getFirst(), false);
+        }
+        order(vats.getFirst(), true);
+        checkRateAndOrder();
+        int firstLater = orders.size();
+        IntStream.range(0, LATER_CALLS).forEach(_ -> order(vats.getLast(), false));
+        rated.await(vats.getLast().orders(), PATIENCE);
+        awaitOutcomes(true, "NOT_RUN ServiceGaveUp");
+        world.run(Duration.ofMillis(MOST_DEADLINE_MILLIS));
+
+        admin.serve(Sharer.SERVICE, Sharer.Outside.class, number -> {
+            attempts.add(number);
+            return Promise.done();
+        });
+        awaitOutcomes(false, Sharer.DONE);
+
+        require(
+                attempts.stream().noneMatch(number -> orders.get(number).hasDeadline),
+                "a call was attempted after it had been called not run");
+        require(
+                attempts.stream()
+                                .distinct()
+                                .limit(3 * LATER_CALLS)
+                                .filter(number -> number >= firstLater)
+                                .count()
+                        == LATER_CALLS,
+                "a vat's calls waited for another's batch: " + attempts);
+        rated.close();
+        Stream.concat(VATS.stream(), Stream.of(Sharer.SERVICE)).forEach(name -> admin.await(admin.end(name), PATIENCE));
+        admin.close();
+    }
+
+    /** A second's worth goes at once, so three seconds' worth takes about two. */
+    private void checkRateAndOrder() {
+        List<Integer> sent = orders.stream().map(Order::number).toList();
+        List<Integer> taken = rated.await(vats.getFirst().orders(), PATIENCE);
+        require(taken.equals(sent), "a rate changed a holder's calls to " + taken);
+        long startNanos = world.nowNanos();
+        IntStream.range(0, 3 * RATE)
+                .mapToObj(_ -> vats.getFirst().orders())
+                .toList()
+                .forEach(answer -> rated.await(answer, PATIENCE));
+        require(world.nowNanos() - startNanos > Duration.ofMillis(1_500).toNanos(), "a holder passed its rate");
+    }
+
+    private void awaitOutcomes(boolean haveDeadlines, String expected) {
+        for (Order order : orders) {
+            if (order.hasDeadline == haveDeadlines) {
+                require(world.runUntil(order.outcome::isSettled, PATIENCE), "call " + order.number + " never ended");
+                require(
+                        order.outcome.succeeded() && order.outcome.get().equals(expected),
+                        "call " + order.number + " ended with " + order.outcome);
+            }
+        }
+    }
+
+    private void actSoon(int left) {
+        world.after(Duration.ofMillis(dice.nextInt(200)), () -> {
+            if (isFinishing || left == 0 || admin.ended().isDone()) {
+                return;
+            }
+            order(vats.getFirst(), false);
+            order(vats.getFirst(), true);
+            if (dice.nextInt(4) == 0) {
+                String name = dice.nextBoolean() ? Sharer.SERVICE : VATS.get(dice.nextInt(VATS.size()));
+                int kernel = kernels.get(dice.nextInt(kernels.size()));
+                var _ = admin.future(admin.frontDesk().move(Move.to(name, kernel, Move.Authority.FORCED)));
+            }
+            actSoon(left - 1);
+        });
+    }
+
+    private void order(Sharer vat, boolean hasDeadline) {
+        int number = orders.size();
+        Promise<String> outcome =
+                hasDeadline ? vat.callWithin(number, dice.nextInt(MOST_DEADLINE_MILLIS)) : vat.call(number);
+        orders.add(new Order(number, hasDeadline, outcome));
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw world.failure("a shared service broke its promise: " + otherwise);
+        }
+    }
+}
