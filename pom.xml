@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.vatline</groupId>
   <artifactId>vatline</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Vatline</name>
   <description>Durable promise pipelining in E-order, across machines.</description>

@@ -23,7 +23,7 @@ Founding straight at it was not chosen: nodes make the first map by themselves, 
 
 ## Adding a version
 
-The made-up next release, `testing/audit/next-release/version-7.patch`, does each of these.
+The made-up next release, `testing/audit/next-release/version-8.patch`, does each of these.
 
 1. Make `Versions.OF_RELEASE` the last release's newest and the new one.
 2. Give each new form a new tag, and always read both. Write it only from the new version on. That is `Store.version()` in a kernel, the connection's for a client, and otherwise the map's.

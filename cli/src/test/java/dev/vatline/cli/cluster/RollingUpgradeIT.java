@@ -65,22 +65,22 @@ class RollingUpgradeIT {
 
             restart(second, next);
             assertThat(deposit.getAsLong()).isEqualTo(1);
-            assertThat(old.run("cluster-version --raise-to 7").output()).contains("without version 7: eu-1");
+            assertThat(old.run("cluster-version --raise-to 8").output()).contains("without version 8: eu-1");
             restart(second, old);
             restart(first, next);
             assertThat(deposit.getAsLong()).isEqualTo(2);
             restart(second, next);
             assertThat(deposit.getAsLong()).isEqualTo(3);
-            assertThat(first.logFile()).content().doesNotContain("Reading version 7");
+            assertThat(first.logFile()).content().doesNotContain("Reading version 8");
 
-            old.succeed("cluster-version --raise-to 7");
+            old.succeed("cluster-version --raise-to 8");
             assertThat(deposit.getAsLong()).isEqualTo(4);
             assertThat(next.succeed("call bank account ann then deposit 1")
                             .json()
                             .asInt())
                     .isEqualTo(5);
             assertThat(Files.readString(first.logFile()) + Files.readString(second.logFile()))
-                    .contains("Reading version 7 from a peer", "Reading version 7 from a client");
+                    .contains("Reading version 8 from a peer", "Reading version 8 from a client");
 
             Launcher.Ran tooLate = old.run("node --check " + first.configFile());
             assertThat(tooLate.output()).contains("Run a later release");

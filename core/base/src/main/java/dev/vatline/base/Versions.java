@@ -16,7 +16,10 @@ public record Versions(int oldest, int newest) {
     /** That of release 0.6.0. A row or a packet that 0.5.0 lacks waits for it. */
     public static final int V6 = 6;
 
-    public static final Versions OF_RELEASE = new Versions(5, 6);
+    /** That of release 0.7.0. A row or a packet that 0.6.0 lacks waits for it. */
+    public static final int V7 = 7;
+
+    public static final Versions OF_RELEASE = new Versions(5, 7);
 
     public boolean has(int version) {
         return oldest <= version && version <= newest;

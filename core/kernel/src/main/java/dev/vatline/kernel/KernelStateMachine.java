@@ -457,7 +457,7 @@ final class KernelStateMachine implements Kernel {
 
     @Override
     public void raiseVersion(int version) {
-        boolean mayHaveOldLanes = store.version() < Versions.V6 && version >= Versions.V6 && !store.isNew();
+        boolean mayHaveOldLanes = store.version() < Versions.V7 && version >= Versions.V7 && !store.isNew();
         store.raiseVersion(version);
         if (mayHaveOldLanes) {
             hosting.finishRaise();

@@ -74,7 +74,7 @@ public sealed interface Act {
     /** Gives the kins that this kernel has learned to one more page of its c-lists. Only the system vat can. */
     record SweepKin() implements OfVat {}
 
-    /** Says that every kernel has done so, which ends the raise to version 6. Only the system vat can. */
+    /** Says that every kernel has done so, which ends the raise to version 7. Only the system vat can. */
     record EndRaise() implements OfVat {}
 
     /**

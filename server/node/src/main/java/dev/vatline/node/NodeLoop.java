@@ -144,7 +144,7 @@ final class NodeLoop implements PeerRouter.Listener {
                         replica.wishes().setMayCommitInOneRegion(group == ClusterMetadata.KEEPERS);
                         replica.wishes()
                                 .setTakesAttendance(
-                                        () -> group == ClusterMetadata.KEEPERS && self.clusterVersion() >= Versions.V6);
+                                        () -> group == ClusterMetadata.KEEPERS && self.clusterVersion() >= Versions.V7);
                         replica.wishes().setSyncGapNanos(options.syncGapMillis() * 1_000_000);
                         return replica;
                     },

@@ -213,7 +213,7 @@ public final class Hosting {
         }
     }
 
-    /** Follows the rows' change from version 5 to 6. */
+    /** Follows the rows' change to version 7. */
     public void finishRaise() {
         Value request = surroundings.requestToFinishRaise();
         if (request != null) {

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A kernel's part in the last step of the raise to version 6: each entry of an object in {@link OldKin} joins its holder's others. */
+/** A kernel's part in the last step of the raise to version 7: each entry of an object in {@link OldKin} joins its holder's others. */
 public final class KinSweep {
     private static final int PAGE_KEYS = 2000;
     private static final int PAGE_ENTRIES = 100;
@@ -59,7 +59,7 @@ public final class KinSweep {
         progress.remove(RAISE, 0);
     }
 
-    /** Whether this kernel has come from version 5, and has yet to hear that every kernel has been swept. */
+    /** Whether this kernel has come from an earlier version, and has yet to hear that every kernel has been swept. */
     public boolean isRaising() {
         return progress.peek(RAISE, 0) != null;
     }
@@ -74,9 +74,9 @@ public final class KinSweep {
         }
     }
 
-    /** Whether this kernel makes no more objects that lack their kin, and has swept for all that it has learned. */
+    /** Whether this kernel has been raised, and has swept for all that it has learned. */
     public boolean isDone() {
-        return store.version() >= Versions.V6 && progress.peek(NEXT_ENTRY, 0) == null;
+        return store.version() >= Versions.V7 && progress.peek(NEXT_ENTRY, 0) == null;
     }
 
     /** Takes the next page. It goes no further than an entry that it must change and cannot yet. */

@@ -178,11 +178,11 @@ public enum Space {
     KIN(87),
     /** (number, this kernel): the fences that one batch's sends left, which their entries' rows lack. From version 6 on. */
     FENCE_NOTES(88),
-    /** (object, 0): the kin of one that was made before version 6. From that version on. */
+    /** (object, 0): the kin of one that was made before version 6. From version 7 on. */
     OLD_KIN(89),
-    /** (0, 0) until the raise to version 6 is over, and (1, 0): the next entry to look at for such objects. */
+    /** (0, 0) until the raise to version 7 is over, and (1, 0): the next entry to look at for such objects. */
     KIN_SWEEP(90),
-    /** (vat, object): an entry that came with a moving vat, and has yet to join its kin. From version 6 on. */
+    /** (vat, object): an entry that came with a moving vat, and has yet to join its kin. From version 7 on. */
     ARRIVED_KIN(91);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */

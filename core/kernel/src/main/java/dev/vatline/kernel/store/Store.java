@@ -38,6 +38,8 @@ public final class Store {
     /** How many codes of spaces a header has at version 5. */
     private static final int SPACES_OF_V5 = Space.KEPT_ANSWERS.code() + 1;
 
+    private static final int SPACES_OF_V6 = Space.FENCE_NOTES.code() + 1;
+
     public final SavedSizes savedSizes;
 
     final Blobs blobs;
@@ -305,8 +307,7 @@ public final class Store {
         usedTables.clear();
         blobs.flush();
         if (changed) {
-            // A release refuses a header with more spaces than it knows.
-            int spaces = version < Versions.V6 && !hasRowsOfV6() ? SPACES_OF_V5 : sizes.length;
+            int spaces = spacesInHeader();
             encoder.number(version)
                     .number(kernel)
                     .number(nextSerial)
@@ -325,9 +326,17 @@ public final class Store {
         copiedBytes = 0;
     }
 
+    /** A release refuses a header with more spaces than it knows. */
+    private int spacesInHeader() {
+        if (version >= Versions.V7 || hasRowsFrom(SPACES_OF_V6)) {
+            return sizes.length;
+        }
+        return version >= Versions.V6 || hasRowsFrom(SPACES_OF_V5) ? SPACES_OF_V6 : SPACES_OF_V5;
+    }
+
     /** A frame or a moving vat can bring them before word of the raise. A table that was not counted would seem empty. */
-    private boolean hasRowsOfV6() {
-        return Arrays.stream(sizes, SPACES_OF_V5, sizes.length).anyMatch(size -> size > 0);
+    private boolean hasRowsFrom(int code) {
+        return Arrays.stream(sizes, code, sizes.length).anyMatch(size -> size > 0);
     }
 
     private void flush(Table<?> table) {

@@ -161,7 +161,7 @@ public interface Delivery {
         return false;
     }
 
-    /** Whether this kernel is at cluster version 6, and has nothing left for an {@link Act.SweepKin} to do. */
+    /** Whether this kernel is at cluster version 7, and has nothing left for an {@link Act.SweepKin} to do. */
     default boolean hasSweptKin() {
         return true;
     }

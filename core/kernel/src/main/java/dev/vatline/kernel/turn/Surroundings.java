@@ -112,7 +112,7 @@ public interface Surroundings {
         return true;
     }
 
-    /** The message that has a host finish the raise to cluster version 6, or null if there is none. */
+    /** The message that has a host finish the raise to cluster version 7, or null if there is none. */
     default @Nullable Value requestToFinishRaise() {
         return null;
     }

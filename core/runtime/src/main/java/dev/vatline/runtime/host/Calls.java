@@ -79,7 +79,7 @@ interface Calls {
         Promise<List<String>> listServicesOfShard();
     }
 
-    /** They need cluster version 6. */
+    /** They need cluster version 7. */
     interface OfOldLanes {
         /** From the host's own kernel. */
         void finishRaise();

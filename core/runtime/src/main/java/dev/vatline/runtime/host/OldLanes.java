@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The last step of the raise to cluster version 6, which gives every reference to an older lane object its kin: see
+ * The last step of the raise to cluster version 7, which gives every reference to a lane object of version 5 its kin: see
  * journal/design/lanes.md. The host of the first shard waits until no kernel makes such objects, has every shard tell every kernel of
  * them, and waits until those have swept their c-lists. Doing any of it twice changes nothing, so any failure begins it again.
  *
@@ -88,7 +88,7 @@ record OldLanes(Table<String, Optional<Promise<Void>>> jobs, Table<String, Shard
     /** This node may hear of the raise much later, and a lost shard's services are listed again only by the repairs. */
     @Override
     public Promise<Integer> sweepKinPage(Duration wait) {
-        if (hosts.topology().clusterVersion() < Versions.V6 || hosts.topology().isRepairing()) {
+        if (hosts.topology().clusterVersion() < Versions.V7 || hosts.topology().isRepairing()) {
             return hosts.after(wait).sweepKinPage(Collections.min(List.of(wait.multipliedBy(2), LONGEST_WAIT)));
         } else if (hosts.scope().delivery().hasSweptKin()) {
             return Promise.of(changesOfKernels());

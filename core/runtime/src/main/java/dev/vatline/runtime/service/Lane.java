@@ -55,17 +55,20 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     private final Table<String, Birth> birth = table();
 
     /**
-     * @param number the queue's, or zero if the object is older than that version
+     * @param number the queue's, or {@link #OLD} if the object is older than that version
      * @param lostReceipt the lane's latest receipt, if that had failed. This object is then a renewal.
      */
-    record Birth(long number, long lostReceipt, boolean isOld) {}
+    record Birth(long number, long lostReceipt) {
+        /** From cluster version 7 on. */
+        static final long OLD = -1;
+    }
 
     Lane(Service service, String lane, long number) {
         this.service = service;
         this.lane = lane;
         TurnScope scope = ServiceProgram.scope();
         if (scope.delivery().keepsLabels()) {
-            birth.put("", new Birth(number, lostReceipt(scope), false));
+            birth.put("", new Birth(number, lostReceipt(scope)));
         }
     }
 
@@ -85,11 +88,11 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     public Promise<Optional<OldLanePage.OldLane>> joinKinLate() {
         TurnScope scope = ServiceProgram.scope();
         if (!birth.containsKey("")) {
-            birth.put("", new Birth(0, lostReceipt(scope), true));
+            birth.put("", new Birth(Birth.OLD, lostReceipt(scope)));
             shareOwnReceipt(scope);
         }
         return Promise.of(
-                Objects.requireNonNull(birth.get("")).isOld
+                Objects.requireNonNull(birth.get("")).number == Birth.OLD
                         ? Optional.of(new OldLanePage.OldLane(
                                 scope.delivery().object(),
                                 kin(scope),
@@ -256,7 +259,8 @@ final class Lane extends Durable<Void> implements Service.AnyMethod, TurnRunner.
     private Service.Origin origin(TurnScope scope) {
         Birth made = birth.get("");
         Sender sender = Objects.requireNonNullElse(scope.delivery().sender(), new Sender(Names.NONE, false));
-        return new Service.Origin(lane, sender.vat(), sender.followsUnnamed(), made == null ? 0 : made.number);
+        return new Service.Origin(
+                lane, sender.vat(), sender.followsUnnamed(), made == null ? 0 : Math.max(0, made.number));
     }
 
     static boolean hasSaved(Value state) {

@@ -25,7 +25,7 @@ public interface Service extends Remote {
         @SavedAs(BREAK)
         void breakOff();
 
-        /** From the queue, at the raise to cluster version 6. The result is empty if the object was made with its kin. */
+        /** From the queue, at the raise to cluster version 7. The result is empty if the object was made with its kin. */
         @SavedAs(JOIN_KIN)
         Promise<Optional<OldLanePage.OldLane>> joinKinLate();
     }
@@ -63,10 +63,10 @@ public interface Service extends Remote {
     /** From a {@link Lane}, behind a call that could be lost on its way. The result is this object, or broken if that call was. */
     Service receipt();
 
-    /** The same, for a {@link Lane} that joins its kin. The result also waits for their latest receipt. From cluster version 6 on. */
+    /** The same, for a {@link Lane} that joins its kin. The result also waits for their latest receipt. From cluster version 7 on. */
     Service receiptBehind(Service other);
 
-    /** From a host, at the raise to cluster version 6. Each object in the page has joined its lane's chain of receipts. */
+    /** From a host, at the raise to cluster version 7. Each object in the page has joined its lane's chain of receipts. */
     Promise<OldLanePage> oldLanes(long afterObject);
 
     /** From a {@link Lane}, behind the calls that it has passed on. It names the vat that made them, or is empty. From cluster version 6 on. */

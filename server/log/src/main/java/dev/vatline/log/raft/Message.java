@@ -54,7 +54,7 @@ public sealed interface Message {
      * @param token what a {@link Release} must quote
      * @param syncMillis how long its last sync took
      * @param answers how often it has answered a rejoin check since it opened
-     * @param opening see {@link dev.vatline.log.Attendance.Presence#opening}. Release 0.5.0 must be sent {@link #NO_OPENING}.
+     * @param opening see {@link dev.vatline.log.Attendance.Presence#opening}. Release 0.6.0 must be sent {@link #NO_OPENING}.
      */
     record Readiness(
             boolean canLead,

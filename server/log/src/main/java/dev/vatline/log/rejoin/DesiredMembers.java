@@ -128,7 +128,7 @@ public final class DesiredMembers {
         return takesAttendance.getAsBoolean();
     }
 
-    /** States whether followers tell their leader of their restarts, which release 0.5.0 cannot read. */
+    /** States whether followers tell their leader of their restarts, which release 0.6.0 cannot read. */
     public void setTakesAttendance(BooleanSupplier takes) {
         takesAttendance = takes;
     }

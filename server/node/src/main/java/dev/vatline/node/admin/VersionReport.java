@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param newest the last cluster version that its release has
  * @param migrated the version that all the kernels which it leads have reached
- * @param olderClients the names of the tokens with which clients of an earlier release have sessions there. 0.5.0 does not say.
+ * @param olderClients the names of the tokens with which clients of 0.5.0 have sessions there. 0.5.0 does not say.
  */
 public record VersionReport(int newest, int migrated, Optional<List<String>> olderClients) {
     public VersionReport(int newest, int migrated) {

@@ -125,9 +125,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         return message.getClass().getSimpleName() + " is out of turn";
     }
 
-    /** The name of its token, if it has a session and is a program's client of an earlier release. */
+    /** The name of its token, if it has a session and is a program's client of release 0.5.0. */
     Optional<String> tokenIfOlder() {
-        boolean isOlder = isAttached() && clientsNewest < Versions.OF_RELEASE.newest() && !self.isOfNode(token);
+        boolean isOlder = isAttached() && clientsNewest < Versions.V6 && !self.isOfNode(token);
         return isOlder ? Optional.of(token.name()) : Optional.empty();
     }
 

@@ -77,7 +77,7 @@ final class Continuity {
         return last != null && last.abandoned().get(kernel);
     }
 
-    /** Whether an abandoned kernel's list must wait for a review. There are none before cluster version 6. */
+    /** Whether an abandoned kernel's list must wait for a review. There are none before cluster version 7. */
     boolean holdsBack(int kernel) {
         return !covers(kernel) && leadership.attendance().isPresent();
     }

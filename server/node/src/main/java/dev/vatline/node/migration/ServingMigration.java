@@ -40,7 +40,7 @@ public final class ServingMigration {
         if (isRaising) {
             driver.look(kernel -> isRaising = kernel.isRaising());
         }
-        return isRaising ? Versions.OF_RELEASE.oldest() : reachedVersion;
+        return isRaising ? Versions.V6 : reachedVersion;
     }
 
     private void advance() {

@@ -35,7 +35,7 @@ final class Rolling implements Setting {
 
         drill.restart("stop", nodes.get(0), next);
         drill.restart("stop", nodes.get(1), next);
-        drill.expectNoRaise(old, 7, "run a release without version 7: " + nodes.get(2));
+        drill.expectNoRaise(old, 8, "run a release without version 8: " + nodes.get(2));
         drill.restart("destroy", nodes.get(2), old);
 
         drill.restart("kill", nodes.get(1), old);
@@ -47,15 +47,15 @@ final class Rolling implements Setting {
         drill.restart("kill", nodes.get(0), next);
         drill.restart("stop", nodes.get(1), next);
         stage.cluster.control("kill " + nodes.get(2));
-        drill.expectNoRaise(next, 7, "do not answer");
+        drill.expectNoRaise(next, 8, "do not answer");
         drill.start(nodes.get(2), next);
         drill.expectNewForms(false);
 
         faults.say("raise the cluster's version");
-        next.run("cluster-version", "--raise-to", 7, "--wait", 0);
+        next.run("cluster-version", "--raise-to", 8, "--wait", 0);
         stage.cluster.node(nodes.get(0)).process().orElseThrow().destroyForcibly();
         drill.restart("kill", nodes.get(0), next);
-        old.run("cluster-version", "--raise-to", 7);
+        old.run("cluster-version", "--raise-to", 8);
         drill.expectRefused(nodes.get(1), old, "Run a later release");
         drill.expectRefusedWhenEmpty(nodes.get(1), old, "Run a later release");
         drill.start(nodes.get(1), next);

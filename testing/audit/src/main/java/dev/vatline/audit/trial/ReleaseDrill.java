@@ -58,7 +58,7 @@ public record ReleaseDrill(Stage stage, Faults faults) {
                     "whether a " + sender + " has sent a new form",
                     areInUse,
                     stage.cluster.members().stream()
-                            .anyMatch(node -> node.log().contains("Reading version 7 from a " + sender)));
+                            .anyMatch(node -> node.log().contains("Reading version 8 from a " + sender)));
         }
     }
 

@@ -101,7 +101,7 @@ final class LaneTraffic {
     private void awaitRaise() {
         var _ = world.operator("east").ask(new AdminRequest.Status()).whenComplete((reply, _) -> {
             if (!(reply instanceof AdminReply.Reports reports
-                    && reports.clusterVersion() == Versions.V6
+                    && reports.clusterVersion() == Versions.OF_RELEASE.newest()
                     && new UpgradeProgress(reports).isMigrated())) {
                 world.after(Duration.ofMillis(100), this::awaitRaise);
                 return;

@@ -96,7 +96,7 @@ public final class TakeBackRun {
                         .withBalancing(isStarved)
                         .withSyncGapMillis(10L * new SplittableRandom(seed * 89).nextInt(3))
                         .withRunningAhead(true))
-                .clusterVersion(beginsOld ? Versions.V6 - 1 : Versions.V6)
+                .clusterVersion(beginsOld ? Versions.V5 : Versions.V7)
                 .wrapKernels((id, rows, programs, settings) -> {
                     CheckedRows checked = new CheckedRows(id, new DigestedRows(id, rows));
                     return checked.around(Kernel.open(id, checked, programs, settings));
@@ -219,13 +219,13 @@ public final class TakeBackRun {
     private boolean isRaised() {
         return !beginsOld
                 || world.nodes().stream()
-                        .anyMatch(node -> node.isUp() && node.metadata().clusterVersion() == Versions.V6);
+                        .anyMatch(node -> node.isUp() && node.metadata().clusterVersion() == Versions.V7);
     }
 
     private void raiseSoon() {
         AdminClient operator = world.operator("east");
         world.after(Duration.ofMillis(dice.nextInt(400)), () -> {
-            var _ = operator.ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V6)));
+            var _ = operator.ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V7)));
         });
     }
 

@@ -124,7 +124,7 @@ class RunAheadTest {
             WEST_KERNELS.stream().map(kernel -> create(client, kernel)).toList();
 
     int clusterVersion() {
-        return Versions.V6;
+        return Versions.V7;
     }
 
     @Test

@@ -13,7 +13,7 @@ class RunAheadWithUndoRowsTest extends RunAheadTest {
 
     @Test
     @Override
-    @ExpectedToFail(value = "Keepers tell of their restarts only from version 6", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "Keepers tell of their restarts only from version 7", withExceptions = AssertionError.class)
     void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
         assertPutBackMapShutsTheNeighbour();
     }

@@ -43,7 +43,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The raise to cluster version 6 gives older references to a lane their kin, wherever they are. */
+/** The raise to cluster version 7 gives older references to a lane their kin, wherever they are. */
 class LanesFromBeforeTheRaiseTest {
     interface Bank extends Remote {
         /** These tests hold a call with a witness at the gate, as a lack of memory does. */
@@ -213,7 +213,7 @@ class LanesFromBeforeTheRaiseTest {
     void aClusterThatIsRestoredFromTheMiddleOfTheRaiseEndsIt(int millis, @TempDir Path folder) {
         startService("east");
         client.await(till("till", 1).keep(lookUp(2)));
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         world.run(Duration.ofMillis(millis));
         restore(folder);
         awaitRaise();
@@ -235,7 +235,7 @@ class LanesFromBeforeTheRaiseTest {
         startService("east");
         Till till = till("till", 6);
         client.await(till.keep(lookUp(2)));
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         world.run(Duration.ofMillis(100));
         world.isolate("south");
         world.run(Duration.ofMinutes(1));
@@ -292,7 +292,7 @@ class LanesFromBeforeTheRaiseTest {
         startService("east");
         Till till = till("till", 1);
         client.await(till.keep(lookUp(2)));
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         world.run(Duration.ofMillis(millis));
         move("till", 0);
         awaitRaise();
@@ -308,7 +308,7 @@ class LanesFromBeforeTheRaiseTest {
         startService("east");
         Till till = till("till", 1);
         client.await(till.keep(lookUp(2)));
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         var cut = world.isolate("south");
         world.run(A_WHILE);
 
@@ -335,7 +335,7 @@ class LanesFromBeforeTheRaiseTest {
         client.await(second.getFirst().pay(0, null));
         client.await(till.keep(second));
         paid.clear();
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         world.isolate("south");
         world.run(Duration.ofMinutes(1));
         amend(new MetadataChange.Abandon(List.of(2), "south"));
@@ -524,7 +524,7 @@ class LanesFromBeforeTheRaiseTest {
     /** The other services have been told of, and no kernel has swept. */
     private void beginRaiseBesideAPausedService() {
         client.await(client.frontDesk().createService(PAUSED, ServicePolicy.DEFAULT, Optional.of("east")));
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         amend(new MetadataChange.Pause(PAUSED, true));
         world.run(A_WHILE);
         assertThat(world.kernel(0).isRaising()).isTrue();
@@ -585,7 +585,7 @@ class LanesFromBeforeTheRaiseTest {
     }
 
     private void raise() {
-        amend(new MetadataChange.Raise(Versions.V6));
+        amend(new MetadataChange.Raise(Versions.V7));
         awaitRaise();
     }
 
@@ -593,7 +593,7 @@ class LanesFromBeforeTheRaiseTest {
     private void awaitRaise() {
         for (int tries = 0; tries < 1000; tries++) {
             AdminReply.Reports reports = ask(new AdminRequest.Status()).expect(AdminReply.Reports.class);
-            if (reports.clusterVersion() == Versions.V6 && new UpgradeProgress(reports).isMigrated()) {
+            if (reports.clusterVersion() == Versions.V7 && new UpgradeProgress(reports).isMigrated()) {
                 return;
             }
             world.run(Duration.ofMillis(20));

@@ -185,7 +185,7 @@ class SeparateLaneObjectsTest {
     private void start(History history) {
         world = World.plan()
                 .regions("east")
-                .clusterVersion(history == History.RAISE ? Versions.V5 : Versions.V6)
+                .clusterVersion(history == History.RAISE ? Versions.V5 : Versions.V7)
                 .start();
         client = world.client("east");
     }
@@ -212,7 +212,7 @@ class SeparateLaneObjectsTest {
             }
             case RAISE -> {
                 client.await(till.keep());
-                world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V6))))
+                world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V7))))
                         .expect(AdminReply.Done.class);
                 world.run(A_WHILE);
                 holdCallsThatCarry(till);
