@@ -18,7 +18,6 @@ import dev.vatline.simulator.node.Traffic.Tally;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -80,17 +79,14 @@ class ManyRowsTest {
         office.client.await(office.client.frontDesk().move(Move.to("idle-123", 1, Move.Authority.FORCED)));
         office.world.run(Duration.ofSeconds(15));
         office.ann.poke(office.slowDesk(office.client, new CompletableFuture<>()));
-        IntStream.range(0, 30).forEach(_ -> office.carol.ping());
         office.pause();
         Probe probe = hasty();
 
-        Map.of(VatSizes.Order.NAME, "ann", VatSizes.Order.CALLS, "carol", VatSizes.Order.BACKLOG, "teller")
-                .forEach((order, first) -> assertThat(VatSizes.list(probe, "", order, 3, VatSizes.Counting.NONE)
-                                .vats())
-                        .hasSize(3)
-                        .first()
-                        .extracting(VatSizes.Row::name)
-                        .isEqualTo(first));
+        assertFirst(probe, VatSizes.Order.NAME, "ann");
+        assertFirst(probe, VatSizes.Order.BACKLOG, "teller");
+        // A rate is of the last five to ten seconds, so the calls come just before their listing.
+        IntStream.range(0, 30).mapToObj(_ -> office.carol.ping()).toList().forEach(office.client::await);
+        assertFirst(probe, VatSizes.Order.CALLS, "carol");
         for (String prefix : List.of("idle-123", "tell", "nobody")) {
             assertThat(VatSizes.list(probe, prefix, VatSizes.Order.NAME, 40, VatSizes.Counting.COUNTERS))
                     .usingRecursiveComparison()
@@ -138,6 +134,14 @@ class ManyRowsTest {
         assertThat(Office.text(Why.explain(hasty(), hoarded))).contains("too much to search");
         assertThat(Office.text(Why.explain(office.probe().takingAsMany(Probe.ALL_ROWS), hoarded)))
                 .contains("in a table");
+    }
+
+    private void assertFirst(Probe probe, VatSizes.Order order, String first) {
+        assertThat(VatSizes.list(probe, "", order, 3, VatSizes.Counting.NONE).vats())
+                .hasSize(3)
+                .first()
+                .extracting(VatSizes.Row::name)
+                .isEqualTo(first);
     }
 
     private Probe hasty() {

@@ -137,7 +137,7 @@ class SavedMergesTest {
     @Test
     void theHeirGivesASubscriberEachEntryOnce() {
         World world = restore();
-        amend(world, new MetadataChange.Raise(Versions.V6));
+        amend(world, new MetadataChange.Raise(Versions.OF_RELEASE.newest()));
         world.run(Duration.ofSeconds(10));
         Client client = world.client("east");
         Source source = client.create(
