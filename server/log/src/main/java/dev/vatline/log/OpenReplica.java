@@ -233,8 +233,9 @@ final class OpenReplica implements Replica {
     }
 
     @Override
-    public void destroy(Runnable then) {
-        close(() -> loop.offload(() -> storage.delete(group()), failure -> {
+    public void destroy(int groupTerm, Runnable then) {
+        long salt = context.random().nextLong();
+        close(() -> loop.offload(() -> storage.discard(group(), groupTerm, salt), failure -> {
             if (failure != null) {
                 LOGGER.warn("Cannot delete the replica of group {}: {}", group(), failure.getMessage());
             }

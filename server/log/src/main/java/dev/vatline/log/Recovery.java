@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
     static final String CHECKPOINT_PREFIX = "checkpoint-";
 
+    private static final String DAMAGED_PREFIX = "damaged-";
     private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
     private final DiskScope scope;
@@ -94,11 +95,34 @@ final class Recovery {
         }
     }
 
-    /** Makes a snapshot that has been received the current generation, with an empty log. Blocks. */
+    /**
+     * Makes a snapshot that has been received the current generation, with an empty log. What it replaces is set aside if that is
+     * from before an override, which may have given up some of its commits. Blocks.
+     */
     static void install(
             DiskScope scope, Storage storage, int group, long generation, Mark mark, HardState hardState, long salt) {
         Disk folder = storage.folder(group);
-        new LogFiles(scope, folder, group, mark.position(), mark.members()).adopt(generation, hardState, salt);
+        LogFiles files = new LogFiles(scope, folder, group, mark.position(), mark.members());
+        if (predatesOverride(folder, group, hardState.term())) {
+            setAside(folder, files, generation, salt);
+        }
+        files.adopt(generation, hardState, salt);
+    }
+
+    /** Whether a folder may have commits that its group, which has reached this term, has given up. Blocks. */
+    static boolean mayBeOnlyCopy(Disk folder, int group, int groupTerm) {
+        return folder.list().stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX))
+                || predatesOverride(folder, group, groupTerm);
+    }
+
+    /** The hard state would not show it, since a replica takes its group's term as soon as it hears of that. */
+    private static boolean predatesOverride(Disk folder, int group, int groupTerm) {
+        if (!HardState.isOverrideBetween(0, groupTerm)) {
+            return false;
+        }
+        int lastTerm = LogFiles.lastTerm(folder, group);
+        return HardState.isOverrideBetween(lastTerm, groupTerm)
+                && (lastTerm > 0 || folder.list().contains(CHECKPOINT_PREFIX + LogFiles.generation(folder)));
     }
 
     /**
@@ -217,7 +241,7 @@ final class Recovery {
     /** Makes what was read all that the folder holds. Blocks. */
     void adopt(HardState hardState, long salt) {
         if (keepsDamage) {
-            setAside("damaged-%08x-".formatted((int) salt));
+            setAside(folder, files, generation, salt);
         }
         deleteUnfinished(folder);
         // This makes what was read of it durable, so it comes before any of the log is deleted.
@@ -229,7 +253,7 @@ final class Recovery {
                     checkpoint, CheckpointMigration.run(checkpoint, mark, tuning.overlayBytes()), tuning);
         }
         files.adopt(generation, hardState, salt);
-        otherCheckpoints().forEach(folder::delete);
+        otherCheckpoints(folder, generation).forEach(folder::delete);
     }
 
     /** Blocks. */
@@ -259,18 +283,21 @@ final class Recovery {
         }
     }
 
-    private List<String> otherCheckpoints() {
+    private static List<String> otherCheckpoints(Disk folder, long generation) {
         return folder.list().stream()
                 .filter(name -> generationOf(name) > 0 && generationOf(name) != generation)
                 .toList();
     }
 
-    private void setAside(String prefix) {
+    private static void setAside(Disk folder, LogFiles files, long generation, long salt) {
+        String prefix = DAMAGED_PREFIX + "%08x-".formatted((int) salt);
         files.setAside(prefix);
-        otherCheckpoints().forEach(name -> folder.rename(name, prefix + name));
+        otherCheckpoints(folder, generation).forEach(name -> folder.rename(name, prefix + name));
         folder.sync();
         LOGGER.warn(
-                "The damaged files are kept in {} as {}*. Delete them when they are of no more use", folder, prefix);
+                "The files that the replica gives up are kept in {} as {}*. Delete them when they are of no more use",
+                folder,
+                prefix);
     }
 
     private void inspectCheckpoint(boolean hasFailedRead) {

@@ -23,6 +23,9 @@ import java.util.random.RandomGenerator;
 public interface Replica {
     int NOBODY = Raft.NOBODY;
 
+    /** For a group that can no longer say what became of it. */
+    int ANY_TERM = Integer.MAX_VALUE;
+
     /**
      * Who a replica is.
      *
@@ -185,6 +188,11 @@ public interface Replica {
     /** Ends any leadership, and runs {@code then} once the files are closed. */
     void close(Runnable then);
 
-    /** Closes, and deletes the replica's files. Only for a replica that is no longer a member. */
-    void destroy(Runnable then);
+    /**
+     * Closes, and deletes the files of a replica that is no longer a member. It sets them aside instead if they may be the only copy
+     * of commits that an override gave up.
+     *
+     * @param groupTerm in which the group has served without it, or {@link #ANY_TERM}
+     */
+    void destroy(int groupTerm, Runnable then);
 }

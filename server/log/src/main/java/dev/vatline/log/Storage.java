@@ -170,11 +170,27 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
         }
     }
 
-    /** The folder is renamed first, so that a crash cannot leave part of a replica that looks like a whole one. */
-    void delete(int group) {
+    /**
+     * Deletes a replica, or sets it aside if it may have commits that its group has given up. The folder is renamed first, so
+     * that a crash cannot leave part of a replica that looks like a whole one.
+     */
+    void discard(int group, int groupTerm, long salt) {
         String doomed = DELETED_PREFIX + group;
         disk.delete(doomed);
-        if (groups().contains(group)) {
+        if (!groups().contains(group)) {
+            return;
+        }
+        if (Recovery.mayBeOnlyCopy(folder(group), group, groupTerm)) {
+            String kept = "kept-%s-%08x".formatted(folderOf(group), (int) salt);
+            disk.rename(folderOf(group), kept);
+            disk.sync();
+            LOGGER.warn(
+                    "The replica of group {} may have commits that an override gave up, so it is kept in {} as {}. Delete it when"
+                            + " it is of no more use",
+                    group,
+                    disk,
+                    kept);
+        } else {
             disk.rename(folderOf(group), doomed);
             disk.sync();
             disk.delete(doomed);

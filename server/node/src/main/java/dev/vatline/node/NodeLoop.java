@@ -128,7 +128,7 @@ final class NodeLoop implements PeerRouter.Listener {
                 loop, number, self, control.incarnations(), machine.dialer(), options, seeds.split(), this);
         IntPredicate hasGroup = group -> groups.fix(group) == number;
         control.watch(peers.channels(), hasGroup);
-        replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, outlet::mayOpen, (group, reopen) -> {
+        replicas = new Replicas(loop, self, peers, hasGroup, outlet::mayFound, outlet::mayOpen, (group, reopen) -> {
             LogTransport transport = peers.transportFor(group, control);
             Replica.Identity identity =
                     new Replica.Identity(group, self.id(), self.metadata().firstMembers(group), seeds.nextLong());
@@ -311,7 +311,7 @@ final class NodeLoop implements PeerRouter.Listener {
         if (!isStopped) {
             loop.schedule(TICK_NANOS, this::tick);
             peers.tick();
-            replicas.all().forEach(ReplicaHost::tick);
+            replicas.tick();
             clients.tick();
             retirer.followMetadata();
             shedders.keySet().retainAll(replicas.drivers());

@@ -69,6 +69,19 @@ public final class LogFiles {
         }
     }
 
+    /** The term of the last entry that can be read, or zero. Changes nothing. */
+    public static int lastTerm(Disk folder, int group) {
+        int[] term = {0};
+        for (Name name : names(folder).reversed()) {
+            try (Segment segment = term[0] > 0 ? null : Segment.open(folder, name, group)) {
+                if (segment != null) {
+                    segment.replay(write -> write.entries().forEach(entry -> term[0] = entry.term()));
+                }
+            }
+        }
+        return term[0];
+    }
+
     /** Whether the folder has ever had a log. */
     public static boolean hasBegun(Disk folder) {
         return folder.list().contains(Receipt.FILE);

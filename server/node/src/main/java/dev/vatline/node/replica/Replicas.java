@@ -7,6 +7,7 @@ import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.metadata.Succession;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerRouter;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
@@ -33,6 +34,7 @@ public final class Replicas {
 
     private final Loop loop;
     private final Self self;
+    private final Leftovers leftovers;
     private final IntPredicate hasGroup;
     private final BiPredicate<ClusterMetadata, Integer> mayFound;
     private final Predicate<ReplicaSet> mayOpen;
@@ -54,12 +56,14 @@ public final class Replicas {
     public Replicas(
             Loop loop,
             Self self,
+            PeerRouter peers,
             IntPredicate hasGroup,
             BiPredicate<ClusterMetadata, Integer> mayFound,
             Predicate<ReplicaSet> mayOpen,
             Opener opener) {
         this.loop = loop;
         this.self = self;
+        this.leftovers = new Leftovers(self, peers, this::destroy);
         this.hasGroup = hasGroup;
         this.mayFound = mayFound;
         this.mayOpen = mayOpen;
@@ -105,6 +109,12 @@ public final class Replicas {
         }
     }
 
+    /** Once a second. */
+    public void tick() {
+        all().forEach(ReplicaHost::tick);
+        leftovers.tick();
+    }
+
     public void followMetadata() {
         if (isStopping) {
             return;
@@ -124,6 +134,9 @@ public final class Replicas {
                 metadata.map().nodes().stream().map(ClusterMap.Member::region).toList();
         Succession succession = new Succession(metadata);
         for (ReplicaSet seat : metadata.seats()) {
+            if (isOurs(seat)) {
+                leftovers.held(seat.kernel());
+            }
             if (isOurs(seat)
                     && !closing.contains(seat.kernel())
                     && (hosts.containsKey(seat.kernel()) || mayOpen.test(seat))) {
@@ -146,21 +159,32 @@ public final class Replicas {
         }
     }
 
-    /** Deletes the files of a replica that has moved away. Those of an abandoned kernel may be all that is left of it. */
+    /** Gives up the files of a replica that has moved away. */
     public void discard(int group) {
         if (parting.containsKey(group)) {
             doomed.add(group);
         }
+        if (isLeftOver(group)) {
+            leftovers.add(group);
+        }
+    }
+
+    private void destroy(int group, int groupTerm) {
+        if (isLeftOver(group)) {
+            retire(opener.open(group, this::reopen), (host, then) -> host.destroy(groupTerm, then));
+        }
+    }
+
+    /** The files of an abandoned kernel may be all that is left of it. */
+    private boolean isLeftOver(int group) {
         ReplicaSet seat = self.metadata().seat(group);
-        if (!isStopping
+        return !isStopping
                 && self.id() != ClusterMap.NOBODY
                 && seat != null
                 && (group == ClusterMetadata.KEEPERS || !self.map().isAbandoned(group))
                 && !isOurs(seat)
                 && !hosts.containsKey(group)
-                && !closing.contains(group)) {
-            retire(opener.open(group, this::reopen), ReplicaHost::destroy);
-        }
+                && !closing.contains(group);
     }
 
     public void handOver(Runnable then) {

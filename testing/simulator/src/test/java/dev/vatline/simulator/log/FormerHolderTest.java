@@ -72,7 +72,7 @@ final class FormerHolderTest {
 
     /** As a node does when a move has ended. */
     private void delete(int id) {
-        group.machine(id).replica.destroy(() -> {});
+        group.machine(id).replica.destroy(0, () -> {});
         group.run(100);
         group.machine(id).kill();
     }

@@ -57,7 +57,7 @@ final class MembersTest {
         group.machine(3).start();
         commitUntilHealthy(group, 100);
         Machine drained = group.machine(0);
-        drained.replica.destroy(drained::kill);
+        drained.replica.destroy(0, drained::kill);
         group.commit(10);
         assertThat(drained.disk.usedBytes()).isZero();
         group.want(List.of(0, 1, 2));
