@@ -287,8 +287,12 @@ public final class Client implements Directory, AutoCloseable {
         if (atOnce < 1) {
             throw new IllegalArgumentException("a worker must take at least one call at once");
         }
+        return startWorker(service, type, object, Worker.Role.ofProgram(atOnce, Worker.Task.SERVES));
+    }
+
+    private <R extends Remote> Worker startWorker(String service, Class<R> type, R object, Worker.Role role) {
         var attempts = new MethodAttempts(session, environment.threads(), Offers.target(type, object));
-        return Worker.start(session, loop, service, Worker.Role.ofProgram(atOnce), attempts)
+        return Worker.start(session, loop, service, role, attempts)
                 .vouchedForBy(new SecondLine(loop, service, secondSessions));
     }
 
@@ -297,14 +301,16 @@ public final class Client implements Directory, AutoCloseable {
      * different kernels. Returning acknowledges a batch, and after any exception it comes again. See docs/develop/events.md.
      */
     public <T> Worker subscribe(String service, Class<T> type, EventHandler<T> handler) {
-        return serve(service, Subscriber.class, batch -> {
+        Subscriber reader = batch -> {
             try {
                 handler.handle(batch.events(type, session.scope));
                 return Promise.done();
             } catch (Exception error) {
                 throw new IllegalStateException("a batch of " + batch.topic() + " was not taken: " + error, error);
             }
-        });
+        };
+        return startWorker(
+                service, Subscriber.class, reader, Worker.Role.ofProgram(Worker.USUAL_ROOM, Worker.Task.READS));
     }
 
     /** In an exported or a worker's method, the id of its call. It is the same on every delivery, and no other call has it, even in another restore. */

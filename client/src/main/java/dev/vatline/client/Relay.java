@@ -121,7 +121,7 @@ public final class Relay {
 
     /** Serves a service that has an endpoint. */
     public Worker serve(String service, Poster poster, CallMemory memory) {
-        var role = new Worker.Role(ServicePolicy.MOST_CONCURRENCY, memory, true);
+        var role = new Worker.Role(ServicePolicy.MOST_CONCURRENCY, memory, Worker.Task.POSTS);
         return Worker.start(session, loop, service, role, (job, policy, done) -> {
             if (!job.message().references().isEmpty()) {
                 done.report(

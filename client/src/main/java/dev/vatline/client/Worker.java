@@ -81,10 +81,19 @@ public final class Worker {
         void report(Outcome outcome, List<Held> references, boolean isFinal);
     }
 
-    /** How much a worker takes, and whether it is a node's. */
-    record Role(int atOnce, CallMemory memory, boolean posts) {
-        static Role ofProgram(int atOnce) {
-            return new Role(atOnce, new CallMemory(32 << 20, 1, 1), false);
+    /** What a worker does with its jobs. */
+    enum Task {
+        SERVES,
+        /** It is a node's. */
+        POSTS,
+        /** It takes only the batches of topics. */
+        READS
+    }
+
+    /** What a worker takes, and how much. */
+    record Role(int atOnce, CallMemory memory, Task task) {
+        static Role ofProgram(int atOnce, Task task) {
+            return new Role(atOnce, new CallMemory(32 << 20, 1, 1), task);
         }
     }
 
@@ -128,9 +137,6 @@ public final class Worker {
     private boolean hasReservedBatch;
     private boolean awaitsWork;
     private boolean isStopping;
-
-    /** By the latest policy. If not, no lane waits for an attempt that overruns, so neither does a stop. */
-    private boolean mayGiveUp;
 
     private Worker(Incarnation session, Loop loop, Role role, Attempts attempts) {
         this.session = session;
@@ -183,7 +189,10 @@ public final class Worker {
         return ended.whenCompleteAsync((_, _) -> {}, session.callbacks());
     }
 
-    /** Takes no more calls, and answers those that it has, so that none is repeated. The result is {@link #ended}. */
+    /**
+     * Takes no more calls, and answers those that it has, so that none is repeated. It also waits for the attempts that have timed out
+     * and still run, since their lanes may be waiting for them. The result is {@link #ended}.
+     */
     public CompletableFuture<Void> stop() {
         session.onLoop(() -> {
             isStopping = true;
@@ -228,7 +237,7 @@ public final class Worker {
     private void exchangeIfDue() {
         if (!unsent.isEmpty() || (!awaitsWork && room(List.of()) > 0)) {
             exchangeSoon();
-        } else if (isStopping && (mayGiveUp ? isIdle() : taken.isEmpty()) && !isExchanging) {
+        } else if (isStopping && isIdle() && !isExchanging) {
             ended.complete(null);
         }
     }
@@ -276,7 +285,11 @@ public final class Worker {
     private Promise<Batch> send(List<Report> reports, int room) {
         caller.isHeartbeat = reports.isEmpty();
         try {
-            return Objects.requireNonNull(desk).exchange(reports, room, role.posts);
+            return Objects.requireNonNull(desk)
+                    .exchange(
+                            role.task == Task.READS ? WorkerDesk.ofReader(reports) : reports,
+                            room,
+                            role.task == Task.POSTS);
         } finally {
             caller.isHeartbeat = false;
             lastSentMark = session.scope.intake.mark();
@@ -318,14 +331,12 @@ public final class Worker {
     }
 
     private void take(Batch batch) {
-        mayGiveUp = batch.policy().attempts().isPresent()
-                || batch.policy().giveUpAfter().isPresent();
         // A service that took this worker for dead may give it a job that it still has.
         batch.jobs().stream()
                 .filter(job -> !taken.containsKey(job.number()))
                 .forEach(job -> attempt(job, batch.policy()));
         batch.work().map(this::held).ifPresent(this::awaitWork);
-        if (role.posts) {
+        if (role.task == Task.POSTS) {
             // A node's client has no collector.
             session.scope.holdings.giveBack(batch.jobs().stream()
                     .flatMap(job -> argumentsOf(job).stream())

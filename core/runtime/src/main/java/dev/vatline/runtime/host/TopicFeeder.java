@@ -152,7 +152,7 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());
         return hosts.shardOf(subscriber)
                 .findService(subscriber)
-                .offer(batch.topic() + " in kernel " + hosts.ownKernel(), message);
+                .offer(Subscriber.laneOf(batch.topic(), hosts.ownKernel()), message);
     }
 
     private ReadPosition positionOf(Sent sent) {

@@ -16,6 +16,7 @@ import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.Values;
 import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
@@ -24,6 +25,7 @@ import dev.vatline.values.service.WorkerDesk.Batch;
 import dev.vatline.values.service.WorkerDesk.Job;
 import dev.vatline.values.service.WorkerDesk.Notice;
 import dev.vatline.values.service.WorkerDesk.Report;
+import dev.vatline.values.topic.Subscriber;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
@@ -62,16 +64,15 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** A call as its sender made it. */
     record Message(long number, UUID id, Packed message) {}
 
-    record Next(long number, long sinceMillis) {}
-
     record Expiry(long deadlineMillis, Timer timer) {}
 
     private final Table<Long, Call> calls = table();
 
-    /** The call behind each, in its lane. A scan for it would pass over the rows of all that had gone before. */
-    private final Table<Long, Next> nexts = table();
+    /** See {@link LaneLines}. */
+    private final Table<Long, LaneLines.Next> nexts = table();
 
     private final Table<String, Long> lastInLane = table();
+    private final Table<Long, LaneLines.Ahead> aheads = table();
 
     /** Apart from the calls, so that only a hand-out reads a large one. */
     private final Table<Long, Message> messages = table();
@@ -182,7 +183,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     @Override
     public void acceptFrom(AnyMethod source, String lane, UUID key, Packed message, Resolver<Object> answer) {
         if (!refuses(source, false, answer)) {
-            add(lane, key, message, answer);
+            add(lane, key, message, answer, Act.Await.NEVER);
         }
     }
 
@@ -229,16 +230,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             hasRefused(origin);
             return;
         }
-        add(origin.lane(), key, message, answer);
-        long number = lastNumber;
-        if (deadlineMillis != Act.Await.NEVER) {
-            Timer timer = CurrentTurn.get()
-                    .schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
-            expiries.put(number, new Expiry(deadlineMillis, timer));
-        }
+        add(origin.lane(), key, message, answer, deadlineMillis);
     }
 
-    /** An attempt that is under way may still answer. A call behind others is answered now, and leaves its lane when it is first. */
+    /** An attempt that is under way may still answer. */
     @Override
     public void expire(long number) {
         Table<Long, Head> heads = ready.containsKey(number) ? ready : resting;
@@ -248,8 +243,12 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             remove(heads, number, head);
             giveUp(number, head);
         } else if (call != null && !running.containsKey(number)) {
-            // It has been told that it did not run, so no clock may allow an attempt.
-            expiries.put(number, new Expiry(0, Objects.requireNonNull(expiries.get(number)).timer));
+            if (lines().removeWaiting(number)) {
+                forget(number);
+            } else {
+                // It came before cluster version 7, and stays until it is first. No clock may then allow an attempt.
+                expiries.put(number, new Expiry(0, Objects.requireNonNull(expiries.get(number)).timer));
+            }
             resolve(call.answer, Unattempted.gaveUp("the call's deadline passed behind others in its lane"));
         }
     }
@@ -319,7 +318,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void accept(String lane, Packed message, Resolver<Object> answer) {
-        add(lane, globalId(), message, answer);
+        add(lane, globalId(), message, answer, Act.Await.NEVER);
     }
 
     @Override
@@ -329,7 +328,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         return answer.promise();
     }
 
-    private void add(String lane, UUID key, Packed message, Resolver<Object> answer) {
+    private void add(String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis) {
         if (isFull()) {
             resolve(answer, Unattempted.full(policy.backlogBytes()));
             return;
@@ -342,13 +341,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (trace != null && ServiceProgram.cluster().clusterVersion() >= Versions.V6) {
             traces.put(lastNumber, trace.toHeader());
         }
-        Long ahead = lastInLane.get(lane);
-        if (ahead == null) {
+        boolean hasDeadline = deadlineMillis != Act.Await.NEVER;
+        boolean mayLeave = hasDeadline && ServiceProgram.cluster().clusterVersion() >= Versions.V7;
+        if (lines().add(lane, new LaneLines.Next(lastNumber, millis()), mayLeave)) {
             makeReady(lastNumber, Head.of(lane, millis()));
-        } else {
-            nexts.put(ahead, new Next(lastNumber, millis()));
         }
-        lastInLane.put(lane, lastNumber);
         calls.put(lastNumber, call);
         messages.put(lastNumber, new Message(lastNumber, key, message));
         waitingCalls++;
@@ -356,6 +353,16 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (nextTick == null) {
             tick();
         }
+        if (hasDeadline) {
+            long number = lastNumber;
+            Timer timer = CurrentTurn.get()
+                    .schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
+            expiries.put(number, new Expiry(deadlineMillis, timer));
+        }
+    }
+
+    private LaneLines lines() {
+        return new LaneLines(nexts, lastInLane, aheads);
     }
 
     @Override
@@ -372,14 +379,17 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                     "the service's calls go to " + (posts ? "Java workers" : "an HTTP address"),
                     "service " + vatName()));
         }
-        List<Job> jobs = handOut(worker, Math.min(room, freePlaces()));
+        boolean onlyReads =
+                reports.stream().anyMatch(report -> Notice.in(report).orElse(null) == Notice.ONLY_READS);
+        int most = Math.min(room, freePlaces());
+        List<Job> jobs = handOut(worker, onlyReads ? readyBatches(most) : nextReady(most));
         if (isAnyAttemptRunning()) {
             silentTicks.put(worker, 0);
             if (!ticksQuickly) {
                 tickAfter(TICK_MILLIS);
             }
         }
-        if (hasWork()) {
+        if (onlyReads ? !readyBatches(Math.min(1, freePlaces())).isEmpty() : hasWork()) {
             wakeWorkers();
             return Promise.of(new Batch(policy, jobs, Optional.empty()));
         }
@@ -470,11 +480,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         ticksQuickly = delayMillis <= TICK_MILLIS;
     }
 
-    private List<Job> handOut(long worker, int most) {
+    private List<Job> handOut(long worker, List<Table.Row<Long, Head>> next) {
         List<Job> jobs = new ArrayList<>();
         long weight = 0;
         long mostWeight = Math.min(WorkerDesk.BATCH_BYTES, ServiceProgram.mostWeight());
-        for (Table.Row<Long, Head> row : nextReady(most)) {
+        for (Table.Row<Long, Head> row : next) {
             if (weight > 0 && weight + Objects.requireNonNull(calls.get(row.key())).weight > mostWeight) {
                 break;
             }
@@ -516,6 +526,25 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         return callerRounds().first(most).stream()
                 .map(number -> new Table.Row<>(number, Objects.requireNonNull(ready.get(number))))
                 .toList();
+    }
+
+    /** The next calls that are batches of topics. The search passes over a page of callers' calls at most. */
+    private List<Table.Row<Long, Head>> readyBatches(int most) {
+        List<Table.Row<Long, Head>> next =
+                nextReady(most).stream().filter(this::isBatch).toList();
+        return next.isEmpty() && most > 0
+                ? first(ready, PAGE_ROWS).stream()
+                        .filter(this::isBatch)
+                        .limit(most)
+                        .toList()
+                : next;
+    }
+
+    /** The lane's name spares reading most callers' messages, which can be large. */
+    private boolean isBatch(Table.Row<Long, Head> head) {
+        Message job = Subscriber.mayBeFedIn(head.value().lane()) ? messages.get(head.key()) : null;
+        return job != null
+                && Values.methodOf(job.message.unpack(ServiceProgram.scope())).equals(Subscriber.RECEIVE);
     }
 
     private void remove(Table<Long, Head> heads, long number, Head head) {
@@ -568,6 +597,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 Optional.ofNullable(running.get(number)).map(Head::worker).ifPresent(workers::add);
                 workers.forEach(holder -> silentTicks.put(holder, 0));
             }
+            case ONLY_READS -> {}
             case HAS_ENDED -> {
                 if (workers.remove(Long.valueOf(worker))) {
                     setOverruns(number, workers);
@@ -683,6 +713,20 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** The head must have left its table. */
     private void settle(long number, Head head, Outcome outcome) {
         Call call = Objects.requireNonNull(calls.get(number));
+        forget(number);
+        if (!head.trouble().isEmpty()) {
+            restsBegun.remove(number);
+        }
+        resolve(
+                call.answer,
+                outcome instanceof Outcome.Failure failure
+                        ? Unattempted.asFarAsKnown(failure, head.mayHaveRun())
+                        : outcome);
+    }
+
+    private void forget(long number) {
+        waitingCalls--;
+        waitingBytes -= Objects.requireNonNull(calls.get(number)).weight;
         calls.remove(number);
         messages.remove(number);
         if (traces.containsKey(number)) {
@@ -693,26 +737,14 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             expiry.timer.cancel();
             expiries.remove(number);
         }
-        if (!head.trouble().isEmpty()) {
-            restsBegun.remove(number);
-        }
-        waitingCalls--;
-        waitingBytes -= call.weight;
-        resolve(
-                call.answer,
-                outcome instanceof Outcome.Failure failure
-                        ? Unattempted.asFarAsKnown(failure, head.mayHaveRun())
-                        : outcome);
     }
 
     private void advanceLane(long number, Head head) {
-        Next next = nexts.get(number);
+        LaneLines.Next next = lines().removeFirst(head.lane(), number);
         if (next == null) {
-            lastInLane.remove(head.lane());
             callerRounds().forget(head.lane());
         } else {
-            nexts.remove(number);
-            makeReady(next.number, Head.of(head.lane(), next.sinceMillis));
+            makeReady(next.number(), Head.of(head.lane(), next.sinceMillis()));
         }
     }
 

@@ -57,14 +57,16 @@ public interface WorkerDesk extends Remote {
         }
     }
 
-    /** What a worker says of a call without ending an attempt. It goes as a report with the number negated. */
+    /** What a worker says without ending an attempt. It goes as a report with its call's number negated, which a service that does not know it ignores. */
     enum Notice {
         /** An attempt has timed out, and still runs. */
         OVERRUNS,
         /** Such an attempt has ended, or is no longer waited for. */
         HAS_ENDED,
         /** The worker that has the call is alive, though its own connection is full. */
-        IS_ALIVE;
+        IS_ALIVE,
+        /** The worker takes only the batches of topics. This is about no call. */
+        ONLY_READS;
 
         public Report about(long number) {
             return new Report(-number, null, null, new Failure(Failure.Certainty.UNKNOWN, name(), "", ""), false);
@@ -78,6 +80,12 @@ public interface WorkerDesk extends Remote {
                             .filter(notice -> notice.name().equals(failure.type()))
                             .findFirst();
         }
+    }
+
+    /** The reports of a worker that must be given no caller's call. */
+    static List<Report> ofReader(List<Report> reports) {
+        return Stream.concat(Stream.of(Notice.ONLY_READS.about(1)), reports.stream())
+                .toList();
     }
 
     /** What a call or an answer of this size counts as, in a batch or a backlog. */

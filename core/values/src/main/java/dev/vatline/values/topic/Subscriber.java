@@ -12,6 +12,19 @@ public interface Subscriber extends Remote {
     /** The name of a subscriber that is no service, and passes every entry at once. */
     String DISCARD = "-";
 
+    /** What the name of each {@linkplain #laneOf lane of batches} has in it. */
+    String IN_KERNEL = " in kernel ";
+
+    /** The lane that takes one kernel's batches of a topic. */
+    static String laneOf(String topic, int kernel) {
+        return topic + IN_KERNEL + kernel;
+    }
+
+    /** A caller can give its lane such a name too. */
+    static boolean mayBeFedIn(String lane) {
+        return lane.contains(IN_KERNEL);
+    }
+
     /** An answer acknowledges the batch. After a failure its entries come again. */
     @SavedAs(RECEIVE)
     Promise<Void> receive(Batch batch);

@@ -70,8 +70,10 @@ public final class TopicPoll {
         isAwaitingWork = false;
         call.whenThereIsRoom(() -> {
             Promise<WorkerDesk.Batch> taken = call.hold(call.relay()
-                    .together(() ->
-                            call.relay().frontDesk().joinService(subscriber).exchange(reports, MOST_BATCHES, false)));
+                    .together(() -> call.relay()
+                            .frontDesk()
+                            .joinService(subscriber)
+                            .exchange(WorkerDesk.ofReader(reports), MOST_BATCHES, false)));
             call.whenSettled(
                     taken,
                     () -> taken.failure()
@@ -91,9 +93,10 @@ public final class TopicPoll {
                 numbers.add(job.number());
                 events.addAll(batch.get().plain());
             } else {
-                var refusal = new Failure(
-                        Failure.Certainty.NOT_RUN, "UnknownMethod", "this service only reads topics", "gateway");
-                refusals.add(new Report(job.number(), null, null, refusal, true));
+                // Only a node of release 0.6.0 gives a reader a caller's call. That goes back, to wait for a worker.
+                var refusal =
+                        new Failure(Failure.Certainty.NOT_RUN, "UnknownMethod", "a poll only reads topics", "gateway");
+                refusals.add(new Report(job.number(), null, null, refusal, false));
             }
         }
         if (!numbers.isEmpty() || (isTimeUp && refusals.isEmpty())) {

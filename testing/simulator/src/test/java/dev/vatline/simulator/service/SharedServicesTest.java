@@ -11,6 +11,9 @@ import dev.vatline.base.Versions;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.simulator.Fault;
@@ -24,6 +27,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +130,55 @@ class SharedServicesTest {
         world.run(Duration.ofSeconds(30));
         assertThat(world.census().continuations()).isZero();
         assertThat(world.census().failures()).isZero();
+    }
+
+    @Test
+    void callsThatExpireBehindOthersLeaveTheBacklogAtOnce() {
+        start(1, 1);
+        client.await(client.frontDesk().configureService(NAME, ServicePolicy.DEFAULT.withBacklogBytes(5000)));
+        Bank bank = bank("bank");
+        for (int round = 0; round < 4; round++) {
+            var _ = bank.submit(10 * round, "a");
+            List<Promise<String>> timed = Stream.of(2000, 1000, 3000, 1500)
+                    .map(millis -> bank.submitWithin(-1, "a", millis))
+                    .toList();
+            world.run(Duration.ofSeconds(4));
+            assertThat(timed).map(Promise::get).containsOnly(NOT_RUN);
+            assertThat(client.await(client.frontDesk().describeService(NAME)).waiting())
+                    .isEqualTo(round + 1);
+        }
+        Promise<String> last = bank.submitWithin(40, "a", 3_600_000);
+
+        serve(Promise::of);
+
+        assertThat(client.await(last)).isEqualTo(CLEARED);
+        assertThat(attempts).containsExactly(0, 10, 20, 30, 40);
+        assertThat(client.await(client.frontDesk().describeService(NAME)).waiting())
+                .isZero();
+    }
+
+    @Test
+    void aCallThatCameBeforeTheRaiseAndExpiresBehindAnotherIsNeverAttempted() {
+        start(plan(1, 1).clusterVersion(Versions.V6));
+        Bank bank = bank("bank");
+        var _ = bank.submit(1, "a");
+        Promise<String> old = bank.submitWithin(2, "a", 20_000);
+        world.run(Duration.ofSeconds(1));
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V7))))
+                .expect(AdminReply.Done.class);
+        world.run(Duration.ofSeconds(5));
+        Promise<String> young = bank.submitWithin(3, "a", 30_000);
+        Promise<String> last = bank.submit(4, "a");
+        assertThat(List.of(old, young))
+                .map(call -> client.await(call, Duration.ofMinutes(1)))
+                .containsOnly(NOT_RUN);
+
+        serve(Promise::of);
+
+        assertThat(client.await(last)).isEqualTo(CLEARED);
+        assertThat(attempts).containsExactly(1, 4);
+        assertThat(client.await(client.frontDesk().describeService(NAME)).waiting())
+                .isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deadline;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -80,6 +81,17 @@ class WorkersTest {
         @Override
         public Archive archive() {
             return directory().lookup(NAME, Archive.class);
+        }
+    }
+
+    interface Clerk extends Remote {
+        Promise<Integer> putSoon(Shelf shelf);
+    }
+
+    static final class Hasty extends Durable<Void> implements Clerk {
+        @Override
+        public Promise<Integer> putSoon(Shelf shelf) {
+            return Deadline.at(now().plusMillis(500), () -> shelf.put(new byte[0]));
         }
     }
 
@@ -230,6 +242,29 @@ class WorkersTest {
         world.nodes().forEach(node -> node.crash());
         world.run(Duration.ofSeconds(5));
         assertThat(stopped).isCompletedExceptionally();
+    }
+
+    @Test
+    void aStoppingWorkerAndItsLaneWaitForAnAttemptThatOutlastsItsCallsDeadline() {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(1)));
+        var attempt = new CompletableFuture<Integer>();
+        var worker = process.serve(NAME, Shelf.class, _ -> process.promise(attempt));
+        Shelf lane = lane(Shelf.class);
+        Promise<Integer> late =
+                client.create("clerk", Clerk.class, Blueprint.of(Hasty.class)).putSoon(lane);
+        world.runUntil(late::isSettled);
+        Promise<Integer> next = lane.put(new byte[0]);
+        var stopped = worker.stop();
+        world.client("east").serve(NAME, Shelf.class, _ -> Promise.of(2));
+        world.run(Duration.ofSeconds(20));
+        assertThat(late.failure().map(Failure::type)).contains("ServiceGaveUp");
+        assertThat(stopped).isNotDone();
+        assertThat(next.isSettled()).isFalse();
+
+        attempt.complete(1);
+
+        assertThat(client.await(next)).isEqualTo(2);
+        world.await(stopped);
     }
 
     @Test
