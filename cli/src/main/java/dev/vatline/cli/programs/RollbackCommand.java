@@ -20,7 +20,8 @@ public final class RollbackCommand extends Connected {
             names = "--to",
             paramLabel = "VERSION",
             description =
-                    "By default, the version that ran before this one. After `upgrade --only`, the one that the other vats run.")
+                    "By default, the version that ran before this one. After `upgrade --only`, the one that the other vats run."
+                            + " After a rollback there is no default, so that repeating one changes nothing.")
     private @Nullable Integer version;
 
     @Option(

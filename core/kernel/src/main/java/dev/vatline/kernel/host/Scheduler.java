@@ -70,12 +70,10 @@ public record Scheduler(
             return Wait.MOVE;
         }
         meters.start(vat);
-        if (vat.isEnding) {
+        if (vat.isEnding || turns.isPaused(vat)) {
+            // A turn that was held through a pause would take effect with a time from before it.
             heldTurns.remove(vat.id);
-            return Wait.NONE;
-        }
-        if (turns.isPaused(vat)) {
-            return Wait.PAUSED;
+            return vat.isEnding ? Wait.NONE : Wait.PAUSED;
         }
         return turns.isReady(vat) ? Wait.NONE : Wait.PROGRAM;
     }
@@ -152,6 +150,10 @@ public record Scheduler(
         }
         if (continuations.cutWaits.isSweeping(vat.id)) {
             continuations.cutWaits.sweep(vat.id);
+            return Wait.NONE;
+        }
+        if (vat.awaitsWeighing) {
+            vat.awaitsWeighing = heap.weighSome(vat.id);
             return Wait.NONE;
         }
         if (turns.timeWaits.has(vat.id)) {

@@ -89,9 +89,7 @@ public record Arriving(
         continuations.timers.resume(move.vat);
         topics.arrive(move.vat);
         // An upgrade may have come while its parked turns were in neither kernel.
-        if (store.tableOf(Space.STALLS).minors(move.vat, 0, 1).length > 0) {
-            parkedTurns.retryAll(vat.program);
-        }
+        parkedTurns.retryOwn(vat);
         signal(protocol.homes.recorderOf(move.vat), Step.ARRIVED, move, move.source);
     }
 

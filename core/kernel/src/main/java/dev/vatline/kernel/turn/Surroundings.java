@@ -52,6 +52,11 @@ public interface Surroundings {
         return "";
     }
 
+    /** Whether the jar that ran a turn some time ago could run it now. */
+    default boolean stillRuns(Delivery turn, String digest) {
+        return true;
+    }
+
     /** Whether this kernel has yet to switch to a vat's {@linkplain Delivery#earlierVersion earlier version}. */
     default boolean isBehind(Delivery vat) {
         return false;

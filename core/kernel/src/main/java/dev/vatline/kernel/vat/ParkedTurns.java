@@ -99,20 +99,39 @@ public final class ParkedTurns {
         }
     }
 
+    /** The same for one vat's parked turns. Only if it has too many for one step do the program's others run again too. */
+    public void retryOwn(Vat vat) {
+        Table<?> stalls = store.tableOf(Space.STALLS);
+        long[] objects = stalls.minors(vat.id, 0, STEP_TURNS + 1);
+        if (objects.length > STEP_TURNS) {
+            retryAll(vat.program);
+            return;
+        }
+        for (long object : objects) {
+            if (stalls.peek(vat.id, object) instanceof Parking.Stall stall) {
+                retryIfOf(vat.program, stall.parked);
+            }
+        }
+    }
+
     /** Does a bounded part of {@link #retryAll}, and posts the rest. */
     public void retrySome(Mail.RetryParked mail) {
         long[] ids = rows.minors(0, mail.fromId(), STEP_TURNS);
         for (long id : ids) {
-            Row row = rows.peek(0, id);
-            if (row != null
-                    && !Errors.isStoppedNode(row.failure)
-                    && vats.isOpen(row.vat)
-                    && vats.edit(row.vat).program.equals(mail.program())) {
-                retry(id);
-            }
+            retryIfOf(mail.program(), id);
         }
         if (ids.length == STEP_TURNS) {
             vats.post(Names.systemVat(store.kernel()), new Mail.RetryParked(mail.program(), ids[STEP_TURNS - 1] + 1));
+        }
+    }
+
+    private void retryIfOf(String program, long id) {
+        Row row = rows.peek(0, id);
+        if (row != null
+                && !Errors.isStoppedNode(row.failure)
+                && vats.isOpen(row.vat)
+                && vats.edit(row.vat).program.equals(program)) {
+            retry(id);
         }
     }
 

@@ -63,6 +63,11 @@ record QuotaCheck(
         return mayBeUsedUp && continuations.keptCalls(vat).exceed(reserveBytes) ? refusal : null;
     }
 
+    /** Whether the refusal that was just given rests on an estimate. The turn must then wait for the vat's weighing, and run again. */
+    boolean isEstimating(Vat vat) {
+        return sizes.weighing(vat.id) != null && sizes.of(vat.id).isEstimate();
+    }
+
     /** Follows a turn's effects. */
     void noteLinks(Vat vat, List<Act> acts) {
         for (int i = 0; i < acts.size(); i++) {

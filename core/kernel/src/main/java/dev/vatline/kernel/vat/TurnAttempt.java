@@ -21,6 +21,7 @@ final class TurnAttempt extends TurnView {
     boolean isOneWay;
     private boolean lacksHeap;
     boolean lacksRows;
+    private boolean lacksWeight;
     private long heapBytes;
 
     @Nullable
@@ -134,7 +135,7 @@ final class TurnAttempt extends TurnView {
         return standIns == null ? turn : standIns.lighten(turn);
     }
 
-    /** Null too if the turn lacks the memory to be checked. */
+    /** Null too if the turn cannot be checked yet, for lack of memory or of its vat's exact size. */
     private Outcome.@Nullable Failure breachBy(Turn turn) {
         Outcome.Failure breach = standIns == null ? null : standIns.refusal();
         if (breach == null && !claims(turns.heapWaits.entryBytes(turn.acts(), turn.outcome(), object(), this))) {
@@ -155,6 +156,11 @@ final class TurnAttempt extends TurnView {
             breach = isNewlyKept
                     ? turns.quotas.checkFailedCall(vat)
                     : turns.quotas.check(vat, turn.acts(), endedStep, () -> upgrade(turn));
+            if (breach != null && turns.quotas.isEstimating(vat)) {
+                lacksWeight = true;
+                vat.awaitsWeighing = true;
+                return null;
+            }
         }
         if (breach != null) {
             return breach;
@@ -216,8 +222,9 @@ final class TurnAttempt extends TurnView {
      * things last, which no correction of the time shortens.
      */
     boolean waits(Turn turn, boolean isSavedMessage) {
-        vat.isTurnDeferred = !lacksHeap && !lacksRows && turns.pacing.rationing.defers(vat, turn);
-        if (lacksHeap || lacksRows || vat.isTurnDeferred) {
+        boolean isUnchecked = lacksHeap || lacksRows || lacksWeight;
+        vat.isTurnDeferred = !isUnchecked && turns.pacing.rationing.defers(vat, turn);
+        if (isUnchecked || vat.isTurnDeferred) {
             vat.awaitedHeapBytes = lacksHeap ? heapBytes : 0;
             decide(false);
             return true;
@@ -239,8 +246,12 @@ final class TurnAttempt extends TurnView {
         return true;
     }
 
+    /** A held turn takes effect only if its version still runs, and it still breaks no rule. Otherwise it runs again. */
     private boolean approve(Turn held) {
-        boolean isStillLawful = breachBy(held) == null && !lacksHeap;
+        boolean isStillLawful = (actor.digest.isEmpty() || turns.surroundings.stillRuns(this, actor.digest))
+                && breachBy(held) == null
+                && !lacksHeap
+                && !lacksWeight;
         if (isStillLawful) {
             noteSaved();
         }

@@ -39,6 +39,9 @@ public final class Vat {
     /** Set by a step that ends its slice with {@link Wait#HEAP}. It is not stored. */
     public boolean isShortOfHeap;
 
+    /** Whether its last turn must wait until its rows have been counted, since an estimate would refuse that turn. It is not stored. */
+    public boolean awaitsWeighing;
+
     /** Whether its last turn must wait for its {@linkplain VatThrottle ration}. It is not stored. */
     boolean isTurnDeferred;
 

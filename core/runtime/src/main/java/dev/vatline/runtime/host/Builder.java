@@ -59,12 +59,15 @@ record Builder(
         if (!jars.containsKey(installation.current())) {
             throw new Refusals.NoSuchProgram(program);
         }
+        Installation before = installed.get(program);
         installed.put(program, installation);
         trials.saveIn(installedTrials, program);
         hosts.programs().forget(program);
-        hosts.scope().add(new Act.RetryParked(program), 0);
-        if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {
-            hosts.scope().add(new Act.RetryParked(Adopting.NO_PROGRAM), 0);
+        if (before == null || installation.completesChangeTo(before)) {
+            hosts.scope().add(new Act.RetryParked(program), 0);
+            if (hosts.programOf(Adopting.NO_PROGRAM).equals(program)) {
+                hosts.scope().add(new Act.RetryParked(Adopting.NO_PROGRAM), 0);
+            }
         }
         return sent.isEmpty() ? Promise.done() : loading.start(sent, List.of());
     }

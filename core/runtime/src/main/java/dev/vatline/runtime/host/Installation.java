@@ -46,6 +46,11 @@ public record Installation(
                 : host.installWithTrials(program, this, trials, jars);
     }
 
+    /** Whether a kernel switches when this follows {@code before}. While a jar is only sent or staged, the old code still runs. */
+    boolean completesChangeTo(Installation before) {
+        return !current.equals(before.current) || (staged.isEmpty() && before.staged.isPresent());
+    }
+
     boolean isJudged(String digest) {
         return judged.isPresent() && judged.get().contains(digest);
     }

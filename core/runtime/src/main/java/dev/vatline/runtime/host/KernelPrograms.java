@@ -19,6 +19,7 @@ import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.runtime.vat.AdoptedClasses;
 import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.MigrationWalk;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
 import dev.vatline.runtime.vat.TurnRunner;
@@ -40,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -152,7 +154,9 @@ public final class KernelPrograms implements Programs, Surroundings {
         String method = Values.methodOf(message);
         return isForHost
                 ? !LOOKUPS.contains(method)
-                : method.equals(Order.CONSTRUCTOR) || topology.callers().has(method);
+                : method.equals(Order.CONSTRUCTOR)
+                        || method.equals(MigrationWalk.METHOD)
+                        || topology.callers().has(method);
     }
 
     @Override
@@ -188,6 +192,23 @@ public final class KernelPrograms implements Programs, Surroundings {
         } catch (ProgramRefused _) {
             return "";
         }
+    }
+
+    @Override
+    public boolean stillRuns(Delivery turn, String digest) {
+        Installed program = installed.get(programOf(turn));
+        if (program == null) {
+            // It has been installed again since the turn ran.
+            return false;
+        }
+        Installation installation = program.installation();
+        return program.trials()
+                        .digestNow(turn.vatName(), installation.current())
+                        .equals(digest)
+                || installation
+                        .staged()
+                        .map(staged -> program.trials().digestNext(turn.vatName(), staged))
+                        .equals(Optional.of(digest));
     }
 
     @Override

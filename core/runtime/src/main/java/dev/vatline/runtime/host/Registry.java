@@ -192,7 +192,8 @@ record Registry(
                 intent == Intent.UPGRADE_WITH_REMOVALS);
         boolean mayBeRolledBack = before.current() < before.digests().size() || inheritedDoubts.containsKey(name);
         if (problems.isEmpty() && mayBeRolledBack) {
-            problems = upgrade.problemsAfter(past.stored(before.digest(before.current())));
+            problems = upgrade.problemsAfter(
+                    past.stored(before.digest(before.current())), intent == Intent.UPGRADE_WITH_REMOVALS);
         }
         if (!problems.isEmpty()) {
             throw new Refusals.UpgradeRefused(
@@ -263,6 +264,11 @@ record Registry(
     Promise<ProgramInfo> revert(String name, Optional<Integer> version, boolean mayPark) {
         Registration before = settled(name);
         int target = version.orElse(wayBack(name, before));
+        if (version.isEmpty() && target > before.current()) {
+            throw new Refusals.UpgradeRefused(
+                    "%s has already been rolled back from version %d, and runs version %d. To change that, name a version with --to"
+                            .formatted(name, target, before.current()));
+        }
         if (!before.has(target)) {
             throw new Refusals.UpgradeRefused(name + " has no "
                     + version.map(number -> "version " + number).orElse("earlier version"));
@@ -358,7 +364,10 @@ record Registry(
         if (!records.equals(recordHistories.getOrDefault(name, RecordHistory.NONE))) {
             recordHistories.put(name, records);
         }
-        int previous = at.staged() == at.current() ? at.previous() : at.current();
+        // A trial that ends is what ran before, so a repeated rollback takes no further step back.
+        int previous = at.staged() == at.current()
+                ? trialsOf(name).ending().map(Trial::version).orElse(at.previous())
+                : at.current();
         programs.put(name, at.withVersions(at.staged(), previous, 0, true));
         trialsOf(name).switched().saveIn(trials, name);
         return pushToAll(name, at, false);
@@ -385,7 +394,7 @@ record Registry(
                 new Refusals.UpgradeRefused("the change did not reach every kernel, so repeat it: " + cause));
     }
 
-    /** The version has changed even if this fails, so a plain rollback would now go the other way. */
+    /** The version has changed even if this fails, so a plain rollback cannot finish the change. */
     @Override
     public Promise<ProgramInfo> switched(String name, List<Promise<Void>> pushes) {
         int version = endChange(name).current();

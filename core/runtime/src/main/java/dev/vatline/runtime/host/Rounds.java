@@ -20,7 +20,6 @@ import dev.vatline.values.directory.RoundProgress;
 import dev.vatline.values.directory.RoundProgress.Straggler;
 import dev.vatline.values.directory.RoundRequest;
 import dev.vatline.wire.Value;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,7 +48,6 @@ record Rounds(
 
     private static final int MOST_LISTED = 1000;
     private static final int LONGEST_REASON_CHARS = 400;
-    private static final Duration LIST_AGAIN = Duration.ofMillis(200);
 
     /** A round that calls is first made known to every kernel, so that its name is not lost with this one. To migrate twice does no harm. */
     @Override
@@ -101,9 +99,10 @@ record Rounds(
         return hosts.after(page).callPage(name, progress.last(), count, page);
     }
 
+    /** Only release 0.6.0 saves this step. */
     @Override
     public Promise<RoundProgress> listAgain(String name, int count) {
-        return advanceOwnRound(name, count);
+        return Promise.of(round(name).progress);
     }
 
     @Override
@@ -111,7 +110,8 @@ record Rounds(
         Round round = round(name);
         RoundProgress progress = round.progress;
         if (page.failure().map(Failure::type).equals(Optional.of(Refusals.ListOvertaken.class.getSimpleName()))) {
-            return hosts.after(LIST_AGAIN).listAgain(name, count);
+            // Its asker asks again. A timer here would have no caller to give the page's calls.
+            return Promise.of(progress);
         }
         List<Directory.Entry> entries = page.get();
         if (isOvertaken(progress, after)) {

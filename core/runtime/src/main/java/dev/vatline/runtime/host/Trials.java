@@ -28,6 +28,11 @@ public record Trials(Optional<Trial> now, Optional<Trial> next) {
         return new Trials(now, trial);
     }
 
+    /** The trial that the change under way ends, with no other in its place. */
+    Optional<Trial> ending() {
+        return now.filter(_ -> next.isEmpty());
+    }
+
     Trials switched() {
         return new Trials(next, next);
     }

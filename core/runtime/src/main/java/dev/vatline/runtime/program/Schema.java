@@ -103,6 +103,13 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
             more.addAll(marks);
             return new Part(role, parent, type, sameAs, more);
         }
+
+        Part without(Mark mark) {
+            Set<Mark> fewer = EnumSet.noneOf(Mark.class);
+            fewer.addAll(marks);
+            fewer.remove(mark);
+            return new Part(role, parent, type, sameAs, fewer);
+        }
     }
 
     @Migration(from = 1)
@@ -147,6 +154,17 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         all.remove(LOST);
         all.putAll(history.parts);
         return new Schema(all, signatures.followedBy(history.signatures, Vouches.NONE), history.isComplete);
+    }
+
+    /** This history, as if no later version had removed anything that a running version writes. */
+    Schema stillSavedBy(Schema running) {
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        running.parts.forEach((path, own) -> {
+            if (!own.is(Mark.MIGRATED)) {
+                all.merge(path, own, (known, _) -> known.without(Mark.REMOVED));
+            }
+        });
+        return new Schema(all, signatures, isComplete);
     }
 
     /** This, and whatever else some unknown versions saved. */

@@ -105,9 +105,15 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                 .toList();
     }
 
-    /** The further reasons to refuse it if a rollback has left an earlier version running. */
-    public List<Problem> problemsAfter(Schema running) {
-        return unvouched(saved.signatures().movedBetween(running.signatures(), next.signatures()));
+    /**
+     * The further reasons to refuse it if a trial or a rollback has left an earlier version running. That version still saves and
+     * sends what a later one removed, so those removals excuse nothing.
+     */
+    public List<Problem> problemsAfter(Schema running, boolean allowRemovals) {
+        List<Problem> problems = unvouched(saved.signatures().movedBetween(running.signatures(), next.signatures()));
+        return problems.isEmpty()
+                ? new Upgrade(saved.stillSavedBy(running), next, vouches).problems(allowRemovals)
+                : problems;
     }
 
     private List<Problem> unvouched(Map<String, String> byMethod) {

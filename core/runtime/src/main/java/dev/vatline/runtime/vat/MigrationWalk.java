@@ -18,7 +18,7 @@ import java.util.Objects;
  * names, so it waits, moves and fails as any call does, and gives nobody a reference. Its message holds a host, which no program or client can pass.
  */
 public final class MigrationWalk {
-    private static final String METHOD = "vat.migrate";
+    public static final String METHOD = "vat.migrate";
     private static final int OBJECTS_AT_ONCE = 128;
 
     private MigrationWalk() {}

@@ -35,7 +35,7 @@ class TrustedRollbackTest {
         }
 
         assertThat(rollBack(admin, Optional.empty())).isEqualTo(1);
-        assertThat(rollBack(deployer, Optional.empty())).isEqualTo(2);
+        assertThat(rollBack(deployer, Optional.of(2))).isEqualTo(2);
     }
 
     private void release(byte[] jar, FrontDesk.Intent intent, boolean isTrusted) {

@@ -250,7 +250,8 @@ class UnboundedStorageTest {
                 .containsExactly(2, 3, 5);
         assertThatThrownBy(() -> client.await(desk.rollBack("shop", Optional.of(1))))
                 .hasMessageContaining("has been dropped");
-        assertThat(world.rollBack("shop").version()).isEqualTo(3);
+        assertThat(client.await(desk.rollBack("shop", Optional.of(3))).version())
+                .isEqualTo(3);
         assertThat(client.await(desk.rollBack("twin", Optional.of(1))).version())
                 .isOne();
     }
