@@ -1,7 +1,9 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.UnreachableObjects;
 import dev.vatline.node.diagnosis.Words;
 import java.security.SecureRandom;
 import picocli.CommandLine.Command;
@@ -38,11 +40,21 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
 
     private boolean isPartial;
 
+    /** See {@link UnreachableObjects}. */
+    public static void collectBeforeRound(ClusterOptions cluster, String vats) {
+        Operator operator = new Operator();
+        operator.cluster = cluster;
+        UnreachableObjects.collectBeforeRound(operator.probe(), newSearch(), vats);
+    }
+
+    private static Cycles.Search newSearch() {
+        return new Cycles.Search(
+                new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 2);
+    }
+
     @Override
     Cycles gather(Probe probe) {
-        var search = new Cycles.Search(
-                new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 2);
-        Cycles found = collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
+        Cycles found = collects ? Cycles.collect(probe, newSearch(), limit) : Cycles.find(probe, newSearch(), limit);
         isPartial = !probe.silentKernels().isEmpty();
         return found;
     }

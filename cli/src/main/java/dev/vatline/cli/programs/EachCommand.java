@@ -1,6 +1,7 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.api.Failure;
+import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.Meter;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
@@ -96,6 +97,9 @@ final class EachCommand extends Connected {
         String round =
                 Objects.requireNonNullElse(name, "migrate-" + Instant.now().truncatedTo(ChronoUnit.MILLIS));
         open(client, round, vats);
+        if (migrates) {
+            CyclesCommand.collectBeforeRound(cluster(), vats);
+        }
         if (name == null) {
             System.err.println("If this is interrupted, repeat it with --name " + round);
         }

@@ -104,6 +104,17 @@ public final class ObjectGraph {
         });
     }
 
+    /** Follows {@link #findGarbage}, with the other objects that hold anything and that no root leads to. Their counts will free them in time. */
+    public void findDropped(Finding found) {
+        graph.nodes()
+                .filter(node -> marks.get(node) == FREED_BY_COUNTS && Names.kind(nameOf(node)) == Names.Kind.OBJECT)
+                .forEach(node -> found.accept((int) kernels.get(node), nameOf(node)));
+    }
+
+    public long vatOf(long object) {
+        return vats.get(node(object));
+    }
+
     /** The others of its group that an object holds, once that group has ended. */
     public LongStream garbageHeldBy(long object) {
         return heldBy(node(object)).filter(node -> marks.get(node) == GROUPED).map(this::nameOf);

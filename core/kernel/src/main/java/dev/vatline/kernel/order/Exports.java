@@ -118,6 +118,12 @@ public final class Exports {
         return export.promise;
     }
 
+    /** False for an object that only waits to be collected. */
+    public boolean isHeld(long object) {
+        Export export = exports.peek(object, 0);
+        return export != null && export.count != 0;
+    }
+
     /** Whether the {@link Mail.Unheld} at this index still speaks for an object. */
     public boolean isUnheld(long object, long mailIndex) {
         Export export = exports.peek(object, 0);

@@ -69,6 +69,14 @@ final class TurnAttempt extends TurnView {
         return new Turn(List.of(), outcome, isParked ? how : Turn.Parked.NO, turn.resolver());
     }
 
+    /** An object that only waits to be collected must get no turn, so it shows an empty state, as one of a collected cycle does. */
+    @Override
+    public List<SavedObject> objects(long after, int limit) {
+        return super.objects(after, limit).stream()
+                .map(it -> turns.protocol.exports.isHeld(it.name()) ? it : new SavedObject(it.name(), Value.EMPTY))
+                .toList();
+    }
+
     /** Hosts and services keep some of their state in memory, which a turn that ends half way would upset. */
     private boolean mayWaitForRows() {
         return Turns.runsAProgram(vat)

@@ -98,12 +98,24 @@ record Builder(
             // This host's number is an alias of another kernel, whose own host keeps the programs that run there.
             return hosts.at(Names.maker(root.name())).build(order);
         }
-        Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), scope);
+        boolean mayGiveBack = HeldOrders.areKept(hosts.topology());
+        Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), mayGiveBack, scope);
         scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
         Promise<Remote> construction =
                 References.promise(scope.call(root, order.construction().unpack(scope)), Remote.class);
-        return hosts.after(construction)
-                .constructedAs(order.name(), References.proxy(root, Remote.class), construction);
+        Remote vat = References.proxy(root, Remote.class);
+        return mayGiveBack
+                ? hosts.after(construction).constructedFor(order, vat, construction)
+                : hosts.after(construction).constructedAs(order.name(), vat, construction);
+    }
+
+    /** The shard must have a paused vat's order before it hears that the vat was not made. */
+    @Override
+    public Remote constructedFor(Order order, Remote root, Promise<Remote> construction) {
+        return HeldOrders.isGivenBack(construction)
+                ? hosts.after(hosts.shardOf(order.name()).holdOrder(order, hosts.ownKernel()))
+                        .constructedAs(order.name(), root, construction)
+                : constructedAs(order.name(), root, construction);
     }
 
     /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */

@@ -69,6 +69,11 @@ interface Calls {
         Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
     }
 
+    /** At the name's shard, from cluster version 7. */
+    interface OfHeldOrders {
+        Promise<Void> holdOrder(Order order, int kernel);
+    }
+
     /** At the name's shard. */
     interface OfServiceNames {
         Promise<Void> addService(Order order);

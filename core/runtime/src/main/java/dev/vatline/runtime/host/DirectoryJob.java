@@ -14,10 +14,13 @@ record DirectoryJob(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
+        Table<String, HeldOrders.Held> heldOrders,
+        Table<String, HeldOrders.QueuedEnd> queuedEnds,
         Table<String, Boolean> services,
         Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
+            new Parts.Maker<>(HeldOrders.class, parts -> shard(parts).held()),
             new Parts.Maker<>(Whereabouts.class, DirectoryJob::whereabouts),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
@@ -27,7 +30,8 @@ record DirectoryJob(
 
     static Shard shard(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
-        return new Shard(job.vats, job.queues, job.moves, job.ends, job.neighbours, parts.hosts);
+        return new Shard(
+                job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldOrders, job.queuedEnds, parts.hosts);
     }
 
     private static Whereabouts whereabouts(Parts parts) {

@@ -11,6 +11,7 @@ interface Host
                 Calls.OfReception,
                 Calls.OfAuditCopies,
                 Calls.OfShard,
+                Calls.OfHeldOrders,
                 Calls.OfServiceNames,
                 Calls.OfOldLanes,
                 Calls.OfWhereabouts,

@@ -5,6 +5,7 @@ interface HostSteps
         extends Steps.OfReception,
                 Steps.OfAuditLog,
                 Steps.OfShard,
+                Steps.OfHeldOrders,
                 Steps.OfServiceNames,
                 Steps.OfOldLanes,
                 Steps.OfWhereabouts,

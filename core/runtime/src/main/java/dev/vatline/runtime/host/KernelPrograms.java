@@ -22,6 +22,7 @@ import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.MigrationWalk;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
+import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.NamesOnly;
@@ -107,6 +108,9 @@ public final class KernelPrograms implements Programs, Surroundings {
                                     SystemObject.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
                             directories);
         }
+        if (topology.isPaused(delivery.vatName()) && givesOrderBack(delivery.state())) {
+            return Turn.failed(HeldOrders.GIVEN_BACK);
+        }
         if (ServiceProgram.isNamed(delivery.program())) {
             return services.run(delivery, directories);
         }
@@ -137,6 +141,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public boolean isPaused(String vat) {
         return topology.isPaused(vat);
+    }
+
+    @Override
+    public boolean givesOrderBack(@Nullable Value state) {
+        return SavedState.mayGiveBack(state);
     }
 
     @Override

@@ -41,6 +41,13 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     /** It takes its place among the requests about the name by looking that up. */
     @Override
     public Promise<Directory.Entry> relocate(Move move, Reach reach) {
+        Optional<Integer> planned = shard.held().kernelOf(move.name());
+        if (planned.isPresent()) {
+            Shard.Listing vat = shard.listing(move.name(), reach).in(planned.get());
+            int target = chooseTarget(move, vat);
+            shard.held().move(move.name(), target);
+            return Promise.of(shard.entry(move.name(), vat.in(target)));
+        }
         Promise<Remote> root = Promise.of(shard.root(move.name(), reach));
         // Nobody waits for a move that a kernel asked for, so it has no place to keep, and is spared a turn.
         return move.authority() == Move.Authority.BALANCING && root.isSettled()

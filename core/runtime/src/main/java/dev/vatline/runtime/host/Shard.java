@@ -31,6 +31,8 @@ record Shard(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
+        Table<String, HeldOrders.Held> heldOrders,
+        Table<String, HeldOrders.QueuedEnd> queuedEnds,
         Hosts hosts)
         implements Calls.OfShard, Steps.OfShard {
     /**
@@ -65,6 +67,10 @@ record Shard(
     }
 
     private static final int NOWHERE = -1;
+
+    HeldOrders held() {
+        return new HeldOrders(heldOrders, queuedEnds, this, hosts);
+    }
 
     @Override
     public Remote find(String name, Reach reach) {
@@ -144,6 +150,9 @@ record Shard(
     public Remote registered(String name, Promise<Remote> built) {
         neighbours.remove(name);
         if (!built.succeeded()) {
+            if (held().keepsAfter(name, built)) {
+                return held().lookLater(name);
+            }
             vats.remove(name);
             return built;
         }
@@ -156,7 +165,7 @@ record Shard(
         Remote ahead = ahead(name);
         return ahead == null
                 ? queue(name, unregisterBuilt(name, reach))
-                : enqueue(name, ahead, steps -> steps.unregisterBuilt(name, reach));
+                : held().noteEnd(name, enqueue(name, ahead, steps -> steps.unregisterBuilt(name, reach)), reach);
     }
 
     @Override
@@ -165,8 +174,11 @@ record Shard(
             // The listing may name a kernel that the vat has left, and relisting could put an ended vat's name back.
             return hosts.after(Relisting.REPAIR_POLL).unregisterBuilt(name, reach);
         }
+        if (held().takeCancellation(name) && !vats.containsKey(name)) {
+            return Promise.done();
+        }
         Remote root = rootNow(name, reach);
-        if (!reach.program().isEmpty() && listing(name, reach).isService()) {
+        if (!mayEnd(name, listing(name, reach), reach)) {
             throw new Refusals.NotAllowed("only an operator can end the service " + name);
         }
         // Only a step that format 1 saved, which is in no queue, can find this.
@@ -182,6 +194,11 @@ record Shard(
         Promise<Void> result = hosts.after(demolished).unregistered(name, demolished);
         ends.put(name, result);
         return result;
+    }
+
+    boolean mayEnd(String name, Listing vat, Reach reach) {
+        return reach.covers(name, hosts.programOf(vat.program()))
+                && (reach.program().isEmpty() || !vat.isService());
     }
 
     /** A vat that has not ended keeps its name, or nobody could end it later. */
@@ -234,8 +251,7 @@ record Shard(
 
     @Override
     public Promise<Integer> locate(String name) {
-        Promise<List<Directory.Entry>> entry = describe(name);
-        return entry.isSettled() ? located(entry) : hosts.after(entry).located(entry);
+        return held().locateOrWait(name, describe(name));
     }
 
     /** A vat is about to be made beside this one, which from now on stays where it is, or where it is going. */
@@ -249,11 +265,13 @@ record Shard(
         Listing vat = vats.get(name);
         if (change != null) {
             return hosts.after(change).located(entry);
-        } else if (vat == null || !isBuilt(vat.root())) {
+        }
+        Optional<Integer> planned = held().kernelOf(name);
+        if (vat == null || (!isBuilt(vat.root()) && planned.isEmpty())) {
             return Promise.of(entry.get().getFirst().kernel());
         }
         vats.put(name, vat.withCompanion());
-        return Promise.of(hosts.kernelOf(vat));
+        return Promise.of(planned.orElseGet(() -> hosts.kernelOf(vat)));
     }
 
     /** A request that format 1 saved has not asked for its neighbour's kernel yet. */
@@ -276,6 +294,7 @@ record Shard(
         Remote last = queues.get(name);
         if (last != null && Promise.of(last).isSettled()) {
             queues.remove(name);
+            held().forgetEnd(name);
         }
     }
 

@@ -93,7 +93,7 @@ record ShardListing(
                 limit,
                 reach,
                 entries.subList(0, Math.min(limit, entries.size())),
-                Stream.concat(awaited.stream(), waiting.stream().map(shard::describe))
+                Stream.concat(awaited.stream(), waiting.stream().map(shard.held()::describe))
                         .toList());
     }
 

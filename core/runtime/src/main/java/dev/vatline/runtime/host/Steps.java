@@ -68,6 +68,15 @@ interface Steps {
         Promise<List<Directory.Entry>> goOnListing(ShardListing listing);
     }
 
+    /** From cluster version 7. */
+    interface OfHeldOrders {
+        Remote buildOrHold(String name);
+
+        Promise<List<Directory.Entry>> describeOrWait(String name, Promise<List<Directory.Entry>> queued);
+
+        Promise<Integer> locateOrWait(String name, Promise<List<Directory.Entry>> queued);
+    }
+
     interface OfServiceNames {
         Promise<Void> serviceAdded(String name, Promise<Remote> root);
 
@@ -116,6 +125,9 @@ interface Steps {
         Remote fetchedFor(Order order, Promise<Void> program, int asker);
 
         Remote constructedAs(String name, Remote root, Promise<Remote> construction);
+
+        /** From cluster version 7. */
+        Remote constructedFor(Order order, Remote root, Promise<Remote> construction);
 
         Promise<Void> prepared(String program, Promise<Void> fetch);
     }

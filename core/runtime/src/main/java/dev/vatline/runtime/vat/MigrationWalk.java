@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Gives a turn to each of a vat's objects that has a migration to run. It is a call that the objects pass on in the order of their
+ * Gives a turn to each of a vat's objects that has a migration to run, unless it is being collected. It is a call that the objects pass on in the order of their
  * names, so it waits, moves and fails as any call does, and gives nobody a reference. Its message holds a host, which no program or client can pass.
  */
 public final class MigrationWalk {
@@ -46,7 +46,10 @@ public final class MigrationWalk {
         });
         List<SavedObject> page = delivery.objects(after, OBJECTS_AT_ONCE);
         for (SavedObject other : page) {
-            if (other.name() != delivery.object() && SavedState.mayNeedMigration(other.state(), code, scope)) {
+            boolean isAlive = other.state().contentBytes() > 0;
+            if (isAlive
+                    && other.name() != delivery.object()
+                    && SavedState.mayNeedMigration(other.state(), code, scope)) {
                 return send(other.name(), other.name(), scope);
             }
         }

@@ -53,6 +53,13 @@ public record Cycles(
         }
     }
 
+    /** The cluster has refused to empty objects, as it does for a token that lacks the role. */
+    static final class CollectionRefused extends IllegalStateException {
+        CollectionRefused(String reason) {
+            super(reason);
+        }
+    }
+
     /** What is kept of a group while the others are found. */
     private static final class Outline {
         long objectCount;
@@ -114,26 +121,34 @@ public record Cycles(
                 findings.push(kernel);
                 findings.push(name);
             });
-            Map<Integer, List<Long>> batches = new TreeMap<>();
-            for (long index = 0; index < findings.size(); index += 2) {
-                int kernel = (int) findings.get(index);
-                List<Long> batch = batches.computeIfAbsent(kernel, _ -> new ArrayList<>());
-                batch.add(findings.get(index + 1));
-                if (batch.size() == BATCH_OBJECTS) {
-                    empty(probe, kernel, batch);
-                }
-            }
-            batches.forEach((kernel, batch) -> empty(probe, kernel, batch));
+            emptyAll(probe, findings);
             return found;
         }
+    }
+
+    /** @param findings each a kernel, and then a name */
+    static void emptyAll(Probe probe, Longs findings) {
+        Map<Integer, List<Long>> batches = new TreeMap<>();
+        for (long index = 0; index < findings.size(); index += 2) {
+            int kernel = (int) findings.get(index);
+            List<Long> batch = batches.computeIfAbsent(kernel, _ -> new ArrayList<>());
+            batch.add(findings.get(index + 1));
+            if (batch.size() == BATCH_OBJECTS) {
+                empty(probe, kernel, batch);
+            }
+        }
+        batches.forEach((kernel, batch) -> empty(probe, kernel, batch));
     }
 
     /** Takes each name off the list once it is done. */
     private static void empty(Probe probe, int kernel, List<Long> names) {
         while (!names.isEmpty()) {
             long[] batch = names.stream().mapToLong(Long::longValue).toArray();
-            if (!(probe.ask(kernel, new AdminRequest.Collect(kernel, batch))
-                    instanceof AdminReply.Decided(int count))) {
+            AdminReply reply = probe.ask(kernel, new AdminRequest.Collect(kernel, batch));
+            if (reply instanceof AdminReply.Refused(String reason)) {
+                throw new CollectionRefused(reason);
+            }
+            if (!(reply instanceof AdminReply.Decided(int count))) {
                 throw new IllegalStateException("kernel " + kernel + " stopped answering, so some cycles are left");
             }
             names.subList(0, count).clear();

@@ -77,9 +77,13 @@ final class App {
     }
 
     void amend(MetadataChange change) {
-        world.await(world.operator("east").ask(new AdminRequest.Amend(change))).expect(AdminReply.Done.class);
+        world.await(world.operator("east").ask(amendment(change))).expect(AdminReply.Done.class);
         assertThat(world.await(world.operator("east").awaitMap(Duration.ofSeconds(10))))
                 .isEmpty();
+    }
+
+    static AdminRequest amendment(MetadataChange change) {
+        return new AdminRequest.Amend(change);
     }
 
     private byte[] jar(String source) {

@@ -1,0 +1,30 @@
+# A vat that was made during a pause hung lists, rounds, moves, `end` and retirement
+
+**Showed.** One account was opened while `acct/oslo/*` was paused. `vats list`, `vats each 'acct/*'` and `vats end` timed out, 3 of 3 times, and the round
+never called the vats that were not paused. In the simulator, the kernel had not retired after five minutes.
+
+**Cause.** A constructor is a turn, so it was paused. The vat existed in its kernel, but its name's shard had only a promise for it, and every request about
+the name queued behind that promise.
+
+**Options.**
+- Run the constructor in spite of the pause. Rejected: it is the bad version's code, and can send payments.
+- Refuse the creation. Rejected: a bank that has debited a deposit and sent the order would lose it.
+- Let lists skip the name. Rejected: the creator's own list would miss it, and `end`, moves and retirement would still hang.
+- Give the shard the unconstructed vat's root. Rejected: lookups would succeed before a constructor that may yet throw, and the creator's result could no longer be
+  its place in the name's queue.
+- Hold the order at the shard if the name is paused there. Not enough alone: a pause can come between the order and the constructor's turn.
+- Have the kernel give the order back. Chosen, since a paused vat that is half made then cannot exist.
+
+**Fix.** In a paused vat, the constructor's turn runs no code and fails with `VatPaused`. The builder passes the order to the shard, and ends the empty vat.
+`HeldOrders` keeps it until the resume, and then orders the vat again, with the creator's caller. A held order is listed with its kernel, can be moved or
+have a vat made beside it, and is cancelled by an `end` in its name's queue.
+
+**What failed.** The shard first looked for the certainty `NOT_RUN`, which becomes `THREW` when a step passes the failure on.
+And a vat that was ordered beside another first waited through one more step, so an `end` behind it in the queue came first. `MovedVatsTest` showed that.
+
+**Costs.** It waits for cluster version 7. The builder's step saves the order until the constructor has run. A held order costs a host's turn every 750 ms.
+An unborn object is marked, so that one from before the raise, whose order nobody has, waits as before and is not lost.
+
+**Test.** `MadeDuringAPauseTest`.
+
+Found by: an independent test, and a review of the design.

@@ -1,0 +1,56 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Finding;
+import dev.vatline.kernel.examine.Longs;
+import dev.vatline.runtime.Grant;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** A round that migrates gives a turn to objects that nobody calls. So those that nothing can reach must go first, or it could revive them. */
+public final class UnreachableObjects {
+    private UnreachableObjects() {}
+
+    /**
+     * Empties every object that nothing can reach, and that holds any other. A token that may not do so passes only if no cycle holds
+     * an object in the round's vats.
+     *
+     * @param vats a name, or a prefix that ends in a star
+     * @throws IllegalStateException if some may be left there
+     */
+    public static void collectBeforeRound(Probe probe, Cycles.Search search, String vats) {
+        try (GraphCut cut = GraphCut.read(probe, search)) {
+            if (!probe.silentKernels().isEmpty()) {
+                throw new IllegalStateException("kernels " + probe.silentKernels()
+                        + " did not answer, so it is not known which objects can still be reached: repeat this");
+            }
+            Longs findings = new Longs(cut.pages);
+            Finding note = (kernel, object) -> {
+                findings.push(kernel);
+                findings.push(object);
+            };
+            cut.graph.findGarbage(note, () -> {});
+            long cyclesEnd = findings.size();
+            cut.graph.findDropped(note);
+            try {
+                Cycles.emptyAll(probe, findings);
+            } catch (Cycles.CollectionRefused refusal) {
+                Set<Long> holders = new TreeSet<>();
+                for (long index = 1; index < cyclesEnd; index += 2) {
+                    holders.add(cut.graph.vatOf(findings.get(index)));
+                }
+                for (long holder : holders) {
+                    Fact.Hosted vat = probe.vat(holder);
+                    if (vat == null || Grant.matches(List.of(vats), vat.name())) {
+                        throw new IllegalStateException(
+                                "a migration could revive objects that only cycles hold, and those could not be collected: "
+                                        + refusal.getMessage()
+                                        + ". Repeat this with an administrator's token, or after `vatline cycles --collect`",
+                                refusal);
+                    }
+                }
+            }
+        }
+    }
+}
