@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The routes between hosts, and all that can go wrong with them. */
 public final class SimulatedNetwork {
@@ -42,6 +43,7 @@ public final class SimulatedNetwork {
     private final List<Barrier> barriers = new ArrayList<>();
     private final Set<Stream> stalled = new LinkedHashSet<>();
     private final List<Route> dropping = new ArrayList<>();
+    private final List<Bottleneck> bottlenecks = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
     private Weather weather = Weather.CALM;
 
@@ -132,6 +134,17 @@ public final class SimulatedNetwork {
         return () -> dropping.remove(route);
     }
 
+    /**
+     * Has all that some hosts send to one share a bandwidth. Nothing is lost, and each connection's packets queue.
+     *
+     * @param hiddenBytes how much of a connection's queue its sender cannot see, as that in a socket's buffer
+     */
+    public Cut narrow(Collection<Host> from, Host to, long bytesPerSecond, long hiddenBytes) {
+        Bottleneck bottleneck = new Bottleneck(timeline, Set.copyOf(from), to, bytesPerSecond, hiddenBytes);
+        bottlenecks.add(bottleneck);
+        return () -> bottlenecks.remove(bottleneck);
+    }
+
     /** Adds a packet to the newest connection between two hosts, as if the first had sent it. */
     public void inject(Host from, Host to, byte[] packet) {
         socketsBetween(from, to).getLast().transmit(packet.clone(), delayNanos(from, to));
@@ -147,6 +160,7 @@ public final class SimulatedNetwork {
         weather = Weather.CALM;
         barriers.clear();
         dropping.clear();
+        bottlenecks.clear();
         resumeStreams();
     }
 
@@ -173,6 +187,16 @@ public final class SimulatedNetwork {
             }
         }
         return passage;
+    }
+
+    @Nullable
+    Bottleneck bottleneck(Host from, Host to) {
+        for (Bottleneck bottleneck : bottlenecks) {
+            if (bottleneck.to.equals(to) && bottleneck.from.contains(from)) {
+                return bottleneck;
+            }
+        }
+        return null;
     }
 
     void stalled(Stream stream) {

@@ -84,7 +84,7 @@ final class Socket implements Accepted {
 
     @Override
     public long backlogBytes() {
-        return outgoing.stalledBytes() + other().unreadBytes;
+        return outgoing.backlogBytes() + other().unreadBytes;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.vatline.simulator.network;
 import dev.vatline.simulator.machine.Processor;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** One direction of a connection: segments in flight, in order. It stalls while its route is cut. */
 final class Stream {
@@ -31,6 +32,11 @@ final class Stream {
     private long heldUntilNanos;
     private long retryNanos;
 
+    /** How many of the bytes in flight have crossed the route's bottleneck. */
+    private long crossedBytes;
+
+    private boolean isAtBottleneck;
+
     Stream(SimulatedNetwork network, Socket from) {
         this.network = network;
         this.from = from;
@@ -47,10 +53,34 @@ final class Stream {
     void loseAll() {
         inFlight.clear();
         inFlightBytes = 0;
+        crossedBytes = 0;
     }
 
-    long stalledBytes() {
-        return stalledSinceNanos == FLOWING ? 0 : inFlightBytes;
+    /** What its sender sees waiting. */
+    long backlogBytes() {
+        if (stalledSinceNanos != FLOWING) {
+            return inFlightBytes;
+        }
+        Bottleneck bottleneck = bottleneck();
+        return bottleneck == null ? 0 : Math.max(0, inFlightBytes - crossedBytes - bottleneck.hiddenBytes);
+    }
+
+    /** How much is waiting for the bottleneck, up to a limit. */
+    long dueBytes(long most) {
+        long bytes = -crossedBytes;
+        for (InFlight next : inFlight) {
+            if (bytes >= most || next.dueNanos() > network.timeline().nowNanos()) {
+                break;
+            }
+            bytes += next.segment().sizeBytes();
+        }
+        return Math.clamp(bytes, 0, most);
+    }
+
+    void crossed(long bytes) {
+        crossedBytes = Math.min(crossedBytes + bytes, inFlightBytes);
+        isAtBottleneck = false;
+        flow();
     }
 
     /** Whether the connection has not been made, because its route is cut. Closing it then leaves no trace. */
@@ -74,13 +104,30 @@ final class Stream {
                 return;
             }
             stalledSinceNanos = FLOWING;
-            if (!passesStack(nowNanos)) {
+            if (!passesBottleneck() || !passesStack(nowNanos)) {
                 return;
             }
             Segment segment = inFlight.removeFirst().segment();
             inFlightBytes -= segment.sizeBytes();
+            crossedBytes = Math.max(0, crossedBytes - segment.sizeBytes());
             from.other().arrived(segment);
         }
+    }
+
+    private boolean passesBottleneck() {
+        Bottleneck bottleneck = bottleneck();
+        if (bottleneck == null || crossedBytes >= inFlight.getFirst().segment().sizeBytes()) {
+            return true;
+        }
+        if (!isAtBottleneck) {
+            isAtBottleneck = true;
+            bottleneck.add(this);
+        }
+        return false;
+    }
+
+    private @Nullable Bottleneck bottleneck() {
+        return network.bottleneck(from.host(), from.other().host());
     }
 
     /** All that is due crosses the receiver's network stack as one segment. If that is dropped, it comes again later. */
