@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.raft.DivergedException;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.disk.UnreadableException;
@@ -23,10 +24,17 @@ final class DiskTrouble {
     /** The size of the work that the failure interrupted. With no more room than that, it would only fail again. */
     private long unfinishedBytes = UNKNOWN;
 
+    /** How far a checkpoint that is known to be durable covers the log. */
+    private long checkpointIndex;
+
     DiskTrouble(Storage storage, Replica.Identity identity, LogTuning tuning) {
         this.storage = storage;
         this.identity = identity;
         this.tuning = tuning;
+    }
+
+    void checkpointed(long index) {
+        checkpointIndex = index;
     }
 
     /** Returns whether the disk should be given time before the next try. */
@@ -53,6 +61,9 @@ final class DiskTrouble {
             if (unfinishedBytes == UNKNOWN) {
                 unfinishedBytes = Recovery.deleteUnfinished(storage.folder(identity.group()));
             }
+            if (checkpointDamage.isEmpty() && !hasFailedRead && isShortOfRoom()) {
+                LogFiles.deleteThrough(storage.folder(identity.group()), identity.group(), checkpointIndex);
+            }
             storage.requireRoom(identity.group(), unfinishedBytes, tuning);
         }
         Recovery recovery = new Recovery(scope, storage, identity, tuning, checkpointDamage, hasFailedRead);
@@ -68,5 +79,10 @@ final class DiskTrouble {
         hasFailed = false;
         hasFailedRead = false;
         unfinishedBytes = UNKNOWN;
+        checkpointIndex = 0;
+    }
+
+    private boolean isShortOfRoom() {
+        return storage.disk().freeBytes() < unfinishedBytes + tuning.segmentBytes();
     }
 }

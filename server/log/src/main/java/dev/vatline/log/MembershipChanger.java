@@ -88,6 +88,7 @@ final class MembershipChanger {
         if (store.isStalled() || TimeUnit.NANOSECONDS.toMillis(writer.unfinishedWriteNanos()) >= HUNG_DISK_MILLIS) {
             leader.followers().stream()
                     .filter(follower -> follower.canLead() && isKeepingUp(follower))
+                    .filter(follower -> hasQuickerDisk(follower, writer, store))
                     .filter(follower -> follower.syncedIndex() == writer.log().lastIndex())
                     .findFirst()
                     .ifPresent(follower -> leader.handOverTo(follower.member()));
@@ -107,8 +108,12 @@ final class MembershipChanger {
         Members members = writer.log().members();
         probeBeforeAbsence(members);
         Optional<FollowerProgress> absentee = absentee(members);
-        if (desired.isRetiring() || isDiskStalled()) {
+        if (desired.isRetiring()) {
             handOver(possibleLeaders().min(fittestFirst()));
+        } else if (isDiskStalled()) {
+            handOver(possibleLeaders()
+                    .filter(voter -> hasQuickerDisk(voter, writer, store))
+                    .min(fittestFirst()));
         } else if (members.needsAll() || members.isGrowing()) {
             change(leader::separateVotes);
         } else if (absentee.isPresent()) {
@@ -202,6 +207,14 @@ final class MembershipChanger {
                         && isFarSlower(syncMillis(), voter.readiness().syncMillis()));
     }
 
+    /** An election takes several syncs, so among disks that are all slow it would only cost time. A follower that can lead has room. */
+    private static boolean hasQuickerDisk(FollowerProgress voter, LogWriter writer, ReplicaRows store) {
+        return store.isStalled()
+                || isFarSlower(
+                        TimeUnit.NANOSECONDS.toMillis(writer.unfinishedWriteNanos()),
+                        voter.readiness().syncMillis());
+    }
+
     private long syncMillis() {
         return TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
     }
@@ -257,8 +270,10 @@ final class MembershipChanger {
                         && peers.isPaused(voter.member()));
     }
 
-    private static boolean hasHungDisk(FollowerProgress follower) {
-        return follower.steadyTicks() == 0 && follower.readiness().syncMillis() >= HUNG_DISK_MILLIS;
+    /** One that is no slower than this leader keeps its vote, which the next failure would need. */
+    private boolean hasHungDisk(FollowerProgress follower) {
+        long syncMillis = follower.readiness().syncMillis();
+        return follower.steadyTicks() == 0 && syncMillis >= HUNG_DISK_MILLIS && isFarSlower(syncMillis, syncMillis());
     }
 
     private static boolean isFit(FollowerProgress voter) {

@@ -378,6 +378,9 @@ final class OpenReplica implements Replica {
         }
         String problem = String.valueOf(failure.getMessage());
         warnOnce("has stopped, and will try again", problem);
+        if (phase instanceof Serving(Member member)) {
+            trouble.checkpointed(member.checkpointIndex());
+        }
         restart(new Busy(Role.FAILED, problem), trouble.add(failure) ? RETRY_NANOS : 0, () -> {});
     }
 

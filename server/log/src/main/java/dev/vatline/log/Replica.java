@@ -52,6 +52,15 @@ public interface Replica {
             send(member, packet);
         }
 
+        /** For the parts of a snapshot, behind which nothing else should wait. */
+        default void sendBulk(int member, byte[] packet) {
+            send(member, packet);
+        }
+
+        default Peers.BulkWay bulkWay(int member) {
+            return Peers.BulkWay.CLEAR;
+        }
+
         /** Whether a member's process does not answer, though its machine still takes packets for it. It is only a hint. */
         default boolean isPaused(int member) {
             return false;
@@ -92,9 +101,16 @@ public interface Replica {
                     transport.sendUrgent(member, Packets.encode(message));
                 } else if (message instanceof Message.Appended) {
                     transport.acknowledge(member, Packets.encode(message));
+                } else if (message instanceof Message.SnapshotPart) {
+                    transport.sendBulk(member, Packets.encode(message));
                 } else {
                     transport.send(member, Packets.encode(message));
                 }
+            }
+
+            @Override
+            public BulkWay bulkWay(int member) {
+                return transport.bulkWay(member);
             }
 
             @Override

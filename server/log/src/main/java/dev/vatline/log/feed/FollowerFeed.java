@@ -42,9 +42,13 @@ public final class FollowerFeed {
     private final Log log;
     private final FollowerProgress follower;
     private final Runnable afterGathering;
+    private final Pace pace = new Pace();
     private @Nullable SnapshotSender snapshot;
     private long sentNanos;
     private long indexAtTick;
+    private long syncedAtTick;
+    private long takenAtTick;
+    private long stuckTicks;
     private boolean isGathering;
     private boolean isUrgent = true;
     private boolean wasQuiet;
@@ -67,6 +71,11 @@ public final class FollowerFeed {
     /** The index after which the follower needs the log. */
     public long neededAfter() {
         return snapshot != null ? snapshot.index() : follower.neededAfter();
+    }
+
+    /** For how long the follower has been silent, or has been behind and got no further. */
+    public long idleTicks() {
+        return Math.max(follower.silentTicks(), stuckTicks);
     }
 
     /** Whether commits are counting on this follower. If not, its entries gather for longer. */
@@ -96,13 +105,13 @@ public final class FollowerFeed {
         } else if (snapshot == null) {
             snapshot = new SnapshotSender(source, follower.member(), follower.epoch());
         }
-        while (follower.hasEntriesToSend() && follower.bytesInFlight() < (long) WINDOW_PARTS * partBytes()) {
+        while (follower.hasEntriesToSend() && follower.bytesInFlight() < windowBytes()) {
             long waitNanos = gatherNanos();
             if (waitNanos > 0) {
                 gather(waitNanos);
                 return;
             }
-            follower.sendEntries(partBytes());
+            follower.sendEntries((int) Math.min(partBytes(), windowBytes()));
             sentNanos = source.scope.nowNanos();
             wasCutShort = follower.sentIndex() < log.lastIndex();
         }
@@ -111,7 +120,14 @@ public final class FollowerFeed {
     public void tick() {
         wasQuiet = isQuietTick();
         indexAtTick = log.lastIndex();
-        if (snapshot != null && !snapshot.tick()) {
+        pace.tick(follower.acknowledgedBytes(), follower.readiness().syncMillis());
+        boolean isExcused = follower.steadyTicks() > 0
+                || follower.syncedIndex() > syncedAtTick
+                || (snapshot != null && (snapshot.taken() > takenAtTick || snapshot.isQueueing()));
+        stuckTicks = isExcused ? 0 : stuckTicks + 1;
+        syncedAtTick = follower.syncedIndex();
+        takenAtTick = snapshot == null ? 0 : snapshot.taken();
+        if (snapshot != null && !snapshot.tick(follower.isSilent())) {
             abandonSnapshot();
         }
     }
@@ -137,6 +153,15 @@ public final class FollowerFeed {
             snapshot.close();
             snapshot = null;
         }
+    }
+
+    /** A follower that is catching up shares its connection with other groups' commits, so little of it may queue there. */
+    private long windowBytes() {
+        long mostBytes = (long) WINDOW_PARTS * partBytes();
+        boolean isCatchingUp = follower.steadyTicks() == 0 && follower.sentIndex() < source.writer.commitIndex();
+        return isCatchingUp
+                ? Math.min(mostBytes, partBytes() / 4 + pace.windowBytes(follower.acknowledgedBytes()))
+                : mostBytes;
     }
 
     /** How much longer the unsent entries should wait for company. */

@@ -41,6 +41,9 @@ public final class SnapshotReceiver {
     private final Destination destination;
     private @Nullable Transfer transfer;
 
+    /** Whether a batch is being written, perhaps of a transfer that has been abandoned. */
+    private boolean isWriting;
+
     public SnapshotReceiver(DiskScope scope, Peers peers, Destination destination) {
         this.scope = scope;
         this.peers = peers;
@@ -52,13 +55,21 @@ public final class SnapshotReceiver {
         if (transfer != null && (part.term() != transfer.term || part.epoch() > transfer.epoch)) {
             abandon();
         }
-        if (transfer == null && part.number() == 0) {
+        // Otherwise a disk that hangs would be given another batch at each new attempt.
+        if (transfer == null && part.number() == 0 && !isWriting) {
             transfer = new Transfer(leader, part.term(), part.epoch());
         }
         if (transfer != null && part.epoch() == transfer.epoch) {
             transfer.receive(part);
         } else {
             peers.send(leader, new SnapshotProgress(part.term(), part.epoch(), 0));
+        }
+    }
+
+    /** Notes that the leader has yet to give up a transfer, whose parts may be queueing behind those of others. */
+    public void expect(int epoch) {
+        if (transfer != null && epoch == transfer.epoch) {
+            transfer.heardNanos = scope.nowNanos();
         }
     }
 
@@ -85,7 +96,6 @@ public final class SnapshotReceiver {
         private List<byte[]> parts = new ArrayList<>();
         private @Nullable Checkpoint checkpoint;
         private long taken;
-        private boolean isWriting;
         private boolean isDiscarded;
 
         Transfer(int leader, int term, int epoch) {

@@ -6,6 +6,7 @@
  * <ul>
  *   <li>Nothing here can affect safety: it decides only when entries travel.
  *   <li>A snapshot is written into a checkpoint of its own, so one that is cut short leaves the replica's rows as they were.
+ *   <li>A copy has about half a second's worth in flight, so however many share a link, they queue little in it.
  * </ul>
  */
 package dev.vatline.log.feed;

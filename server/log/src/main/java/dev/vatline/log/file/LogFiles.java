@@ -82,6 +82,19 @@ public final class LogFiles {
         return term[0];
     }
 
+    /** Deletes the oldest segments that hold nothing after an index. */
+    public static void deleteThrough(Disk folder, int group, long index) {
+        List<Name> names = names(folder);
+        for (int next = 1; next < names.size(); next++) {
+            try (Segment following = Segment.open(folder, names.get(next), group)) {
+                if (following == null || following.header().highestIndex() > index) {
+                    return;
+                }
+            }
+            folder.delete(names.get(next - 1).toString());
+        }
+    }
+
     /** Whether the folder has ever had a log. */
     public static boolean hasBegun(Disk folder) {
         return folder.list().contains(Receipt.FILE);

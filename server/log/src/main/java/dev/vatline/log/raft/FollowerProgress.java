@@ -52,6 +52,7 @@ public final class FollowerProgress {
     private long sentIndex;
     private long syncedIndex;
     private long unacknowledgedBytes;
+    private long acknowledgedBytes;
     private long silentTicks;
     private long steadyTicks;
     private int ticksToHeartbeat;
@@ -96,6 +97,11 @@ public final class FollowerProgress {
 
     public long bytesInFlight() {
         return unacknowledgedBytes;
+    }
+
+    /** Since the term began. */
+    public long acknowledgedBytes() {
+        return acknowledgedBytes;
     }
 
     public long silentTicks() {
@@ -208,6 +214,7 @@ public final class FollowerProgress {
         mode = Mode.STREAMING;
         syncedIndex = Math.max(syncedIndex, Math.min(appended.syncedIndex(), appended.matchedIndex()));
         while (!packets.isEmpty() && packets.getFirst().lastIndex <= syncedIndex) {
+            acknowledgedBytes += packets.getFirst().bytes;
             unacknowledgedBytes -= packets.remove().bytes;
         }
     }

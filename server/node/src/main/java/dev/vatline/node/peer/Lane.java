@@ -17,6 +17,9 @@ public enum Lane {
     FOURTH_COPIES(Precedence.CLIENT),
     FIFTH_COPIES(Precedence.CLIENT);
 
+    /** Snapshots share the lane that is least often needed for anything else. */
+    static final Lane BULK = FIFTH_COPIES;
+
     final Precedence precedence;
 
     Lane(Precedence precedence) {

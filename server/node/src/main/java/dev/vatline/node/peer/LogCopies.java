@@ -24,6 +24,9 @@ public final class LogCopies {
     /** A stream that is busier than this would be held up on every connection at once. */
     private static final int MOST_BYTES_PER_SECOND = 2 << 20;
 
+    /** A follower that is catching up gets packets of this size. They make a queue, which looks like loss, and copies would add to it. */
+    private static final int BULK_PACKET_BYTES = 64 << 10;
+
     private static final int SAMPLE_MESSAGES = 8;
     private static final long SAMPLE_MILLIS = 100;
 
@@ -96,6 +99,7 @@ public final class LogCopies {
         }
         long nowMillis = channels.loop.steadyMillis();
         boolean isBulk = stream.count(packet.length, nowMillis) > MOST_BYTES_PER_SECOND
+                || packet.length >= BULK_PACKET_BYTES
                 || channels.isBackedUp(member, Lane.REPLICATION);
         if (!isBulk && copies.isLossy()) {
             int lanes = copies.isLossFrequent() ? LANES.size() : 1;

@@ -1,6 +1,7 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.log.Replica;
+import dev.vatline.log.raft.Peers;
 import dev.vatline.node.metadata.ClusterMetadata;
 
 /** Carries one replica's packets to the others of its group. */
@@ -51,6 +52,16 @@ public final class LogTransport implements Replica.Transport {
         } else {
             send(member, packet);
         }
+    }
+
+    @Override
+    public void sendBulk(int member, byte[] packet) {
+        channels.sendBulk(member, new PeerMessage.Replication(group, packet));
+    }
+
+    @Override
+    public Peers.BulkWay bulkWay(int member) {
+        return channels.bulkWay(member);
     }
 
     @Override
