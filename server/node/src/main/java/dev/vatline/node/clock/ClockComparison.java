@@ -93,7 +93,6 @@ public final class ClockComparison {
         this.isRestart = isRestart;
         this.whenKnown = whenKnown;
         confirmations = new Confirmations(loop, this::peers, this::isSilent, this::askWitnesses, time.alwaysAsksAfar());
-        time.setReplicas(self.metadata().layout().replicas());
         ownMillis = time.offsetMillis();
         startedMillis = loop.elapsedMillis();
         jumpedMillis = startedMillis;
@@ -385,7 +384,7 @@ public final class ClockComparison {
         if (wasAgreed && Math.abs(jumpMillis) > ClusterTime.TOLERANCE_MILLIS) {
             LOG.warn("Following most clocks, which have moved {}", ClusterTime.showError(jumpMillis));
         }
-        time.set(offsetMillis);
+        time.set(loop, offsetMillis);
         if (!wasAgreed) {
             whenKnown.run();
         }

@@ -29,7 +29,11 @@ public final class ClusterTime {
     private volatile boolean isAlone;
     private volatile boolean lacksWitness;
     private volatile Consumer<Runnable> confirmer = _ -> {};
-    private volatile int replicas;
+
+    /** The elapsed time at which the time was first agreed, or last stepped ahead, and the least offset since. */
+    private volatile long steppedMillis;
+
+    private long steppedOffsetMillis;
 
     /** The offset that this machine's clock had in the last round that was decided. */
     private volatile long comparedMillis;
@@ -215,13 +219,9 @@ public final class ClusterTime {
         isAlone = alone;
     }
 
-    /** How many replicas a kernel has. */
-    int replicas() {
-        return replicas;
-    }
-
-    void setReplicas(int newReplicas) {
-        replicas = newReplicas;
+    /** For how long this node has seen the time pass without a step ahead. */
+    long measuredMillis(Loop loop) {
+        return isAgreed ? loop.elapsedMillis() - steppedMillis : 0;
     }
 
     /** Until a time is agreed, this machine's clock is the one that others must bear out. */
@@ -231,7 +231,12 @@ public final class ClusterTime {
         }
     }
 
-    void set(long newOffsetMillis) {
+    void set(Loop loop, long newOffsetMillis) {
+        if (!isAgreed || newOffsetMillis - steppedOffsetMillis > TOLERANCE_MILLIS) {
+            steppedMillis = loop.elapsedMillis();
+            steppedOffsetMillis = newOffsetMillis;
+        }
+        steppedOffsetMillis = Math.min(steppedOffsetMillis, newOffsetMillis);
         offsetMillis = newOffsetMillis;
         isAgreed = true;
     }

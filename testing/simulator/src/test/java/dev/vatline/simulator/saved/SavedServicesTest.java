@@ -223,7 +223,7 @@ class SavedServicesTest {
         assertThat(client.await(client.once("answered", () -> keyed.note("answered"))))
                 .isOne();
         assertThat(client.await(client.once("waiting", () -> gate.undecided().note("waiting"))))
-                .isEqualTo(2);
+                .isEqualTo(lines(client, "gate").indexOf("waiting") + 1);
         assertThatThrownBy(() -> client.await(client.once("answered", () -> keyed.note("another"))))
                 .isInstanceOfSatisfying(
                         Failure.class, failure -> assertThat(failure.type()).isEqualTo("KeyReused"));
@@ -233,7 +233,10 @@ class SavedServicesTest {
                 .map(line -> line.split(" ", -1)[0])
                 .hasSize(5)
                 .hasSameElementsAs(wired);
-        assertThat(lines(client, "gate")).containsExactly("hop 1", "waiting", "hop 3");
+        // The first two are of different senders and promises, and so have no order.
+        assertThat(lines(client, "gate"))
+                .containsExactlyInAnyOrder("hop 1", "waiting", "hop 3")
+                .endsWith("hop 3");
         assertThat(lines(client, "keyed")).containsExactly("answered", "hop 2");
         assertThat(lines(client, "tourist")).containsExactly("toured to line 3");
         assertThat(lines(client, "closed"))
