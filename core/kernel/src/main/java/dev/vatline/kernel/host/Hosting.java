@@ -94,7 +94,8 @@ public final class Hosting {
         surroundings = programs.surroundings();
         vats = new Vats(store, settings, agenda);
         MoveTables moves = new MoveTables(store);
-        protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, this::failures);
+        protocol = new Protocol(
+                store, settings, agenda, alarms, vats, this::receiveMove, this::failures, surroundings::isRestored);
         protocol.sending.needsCaller = surroundings::needsCaller;
         protocol.connections.isStopped = moves::isStopped;
         protocol.connections.isAwaited = moves::isAwaited;

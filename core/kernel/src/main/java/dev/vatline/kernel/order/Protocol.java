@@ -11,6 +11,7 @@ import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Store;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -59,7 +60,8 @@ public final class Protocol {
             Alarms alarms,
             Mailboxes mailboxes,
             Consumer<MoveFrame> moves,
-            Supplier<FailureList> failures) {
+            Supplier<FailureList> failures,
+            BooleanSupplier isRestored) {
         abandonments = new Abandonments(store);
         aliases = new Aliases(store, abandonments);
         homes = new Homes(store, mailboxes, abandonments, aliases);
@@ -102,7 +104,19 @@ public final class Protocol {
                 kinSweep);
         places = new Places(store, agenda, alarms, exports, handles, clists, transit, adoption, failures, abandonments);
         replies = new Replies(
-                store, links, homes, exports, handles, clists, lateCharges, transit, packing, places, traced, failures);
+                store,
+                links,
+                homes,
+                exports,
+                handles,
+                clists,
+                lateCharges,
+                transit,
+                packing,
+                places,
+                traced,
+                failures,
+                isRestored);
         connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes, hostCallers);
         Relay relay = new Relay(
                 store,

@@ -13,12 +13,12 @@ import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
-import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ public record Replies(
         Packing packing,
         Places places,
         TracedCalls traced,
-        Supplier<FailureList> failures) {
+        Supplier<FailureList> failures,
+        BooleanSupplier isRestored) {
     /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
         if (reply.place() == Names.NONE) {
@@ -71,7 +72,7 @@ public record Replies(
     /** Breaks a promise whose resolver nobody holds. In the cluster that a backup came from, a client may have used it. */
     void drop(long promise) {
         Outcome.Failure failure = Errors.resolverDropped();
-        places.resolve(promise, Answer.of(Restored.hasBeen(store) ? failure.afterARestore() : failure), false);
+        places.resolve(promise, Answer.of(isRestored.getAsBoolean() ? failure.afterARestore() : failure), false);
     }
 
     /** Lets a call's source know, in good time, that it is no longer under way. */

@@ -7,6 +7,8 @@ import dev.vatline.base.Rows;
 /** The one row that a restore adds. The kernel that finds it ends its clients' incarnations, and leaves a mark in its place. */
 public final class Restored {
     private static final byte[] KEY = {Space.HEADER.code(), 1};
+
+    /** Release 0.6.0 reads it, after a way back. It does not prove a restore. */
     private static final byte[] MARK = {Space.HEADER.code(), 'R'};
 
     private Restored() {}
@@ -16,8 +18,8 @@ public final class Restored {
     }
 
     /**
-     * The row for a kernel that is added to a restored cluster. The old cluster, or another restore, may have had one of that
-     * number. It has no backup to count from, so it skips by the date, which gives each skip again only after 200 days.
+     * The row for a kernel that is added to a restored cluster, or to a map that may have lost versions. Another history may have
+     * had one of that number. It has no backup to count from, so it skips by the date, which gives each skip again only after 200 days.
      */
     public static Rows.Row rowForNewKernel(long nowMillis) {
         return row(LostNumbers.startOfQuarter(nowMillis));
@@ -35,10 +37,6 @@ public final class Restored {
             LostNumbers.skipRestored(store, Decoder.whole(row, Decoder::number), randomBits);
         }
         return row != null;
-    }
-
-    public static boolean hasBeen(Store store) {
-        return store.rows().get(MARK) != null;
     }
 
     /** Whether no kernel has ever been sealed into these rows. */

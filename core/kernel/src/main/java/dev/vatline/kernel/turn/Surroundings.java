@@ -122,6 +122,11 @@ public interface Surroundings {
         return true;
     }
 
+    /** Whether the cluster came from a backup. */
+    default boolean isRestored() {
+        return false;
+    }
+
     /** The message that has a host finish the raise to cluster version 7, or null if there is none. */
     default @Nullable Value requestToFinishRaise() {
         return null;

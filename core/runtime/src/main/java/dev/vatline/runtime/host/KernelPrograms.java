@@ -245,6 +245,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public boolean isRestored() {
+        return topology.isRestored();
+    }
+
+    @Override
     public Value requestToFinishRaise() {
         return Values.message("finishRaise", List.of(), NamesOnly.SCOPE);
     }
