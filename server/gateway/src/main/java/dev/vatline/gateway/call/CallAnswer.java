@@ -154,16 +154,15 @@ public final class CallAnswer {
      * outcome gets 410 if it is the key's own, and not that of this attempt alone.
      */
     private void answerFailed(Failure failure) {
+        call.ifAnswered(this::noteFailureShown);
         Promise<Boolean> isFinal = failure.certainty() == Certainty.UNKNOWN ? askIfFinal(failure) : null;
         if (isFinal == null) {
-            noteFailureShown();
             call.reply().complete(show(failure));
             return;
         }
-        call.whenSettled(isFinal, () -> {
-            noteFailureShown();
-            call.reply().complete(isFinal.succeeded() && isFinal.get() ? show(410, failure) : show(failure));
-        });
+        call.whenSettled(
+                isFinal,
+                () -> call.reply().complete(isFinal.succeeded() && isFinal.get() ? show(410, failure) : show(failure)));
     }
 
     /** Null if there is no key, or the session has ended. */

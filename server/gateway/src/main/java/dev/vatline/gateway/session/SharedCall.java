@@ -27,6 +27,10 @@ public final class SharedCall {
     private final WebSessions.Shared session;
     private final Relay relay;
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+
+    /** The request's, of which {@link #reply} may be one part. */
+    private final CompletableFuture<HttpReply> wholeReply;
+
     private final IntPredicate room;
     private Loop.Timer patience = () -> {};
     private boolean isHandedOver;
@@ -35,6 +39,7 @@ public final class SharedCall {
         session = sessions.join(request);
         this.request = request;
         relay = session.relay();
+        wholeReply = reply;
         room = session::hasRoomForAnswer;
         // A call that has been sent still runs if the caller goes away.
         ChannelFutureListener gone = _ -> reply.complete(GONE);
@@ -51,6 +56,7 @@ public final class SharedCall {
         session = whole.session;
         request = whole.request;
         relay = whole.relay;
+        wholeReply = whole.reply;
         this.room = room;
     }
 
@@ -119,6 +125,15 @@ public final class SharedCall {
 
     public CompletableFuture<HttpReply> reply() {
         return reply;
+    }
+
+    /** Runs a task if the request is answered, and not if it is refused or its caller goes first. */
+    public void ifAnswered(Runnable task) {
+        var _ = wholeReply.thenAccept(answer -> {
+            if (!answer.equals(GONE)) {
+                task.run();
+            }
+        });
     }
 
     /** Runs a task once more may be sent, unless the caller has gone by then. */
