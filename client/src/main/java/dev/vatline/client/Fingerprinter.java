@@ -4,6 +4,7 @@ import static dev.vatline.wire.session.Fingerprint.mix;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.values.ValueHash;
 import dev.vatline.values.ValueHash.Way;
 import dev.vatline.wire.Outcome;
@@ -32,11 +33,14 @@ final class Fingerprinter {
     private final @Nullable Set<Held> awaited;
 
     private boolean hasSetOrMap;
+    private boolean hasList;
     private boolean hasGivenObjects;
     private boolean hasAlikeItems;
     private boolean hasDates;
     private long sum;
     private long own;
+    private int hostCalls;
+    private int otherSteps;
     private boolean hasOwn;
     private boolean isExact = true;
 
@@ -53,18 +57,33 @@ final class Fingerprinter {
         this.stepsByResult = stepsByResult;
     }
 
-    static Fingerprint of(Draft draft, LastingIdentities<Long> identities) {
+    static Fingerprint of(Draft draft, LastingIdentities<Long> identities, int version) {
         Fingerprinter usual = walk(draft, identities, Way.USUAL, true);
+        long anyOrder = inAnyOrder(draft, identities);
+        boolean keepsAnyOrder = version >= Versions.V7;
+        boolean isExact = usual.isExact && (keepsAnyOrder || anyOrder == 0);
         Fingerprint print = usual.hasOwn
-                ? new Fingerprint(usual.sum, usual.own, usual.isExact)
-                : Fingerprint.ofValues(usual.sum, usual.own, usual.isExact);
+                ? new Fingerprint(usual.sum, usual.own, isExact)
+                : Fingerprint.ofValues(usual.sum, usual.own, isExact);
         return print.with(new Fingerprint.Details(
                 walk(draft, identities, Way.strict(null), false).sum,
                 usual.hasGivenObjects,
                 draft.orders == null ? 0 : walk(draft, identities, Way.strict(draft.orders), true).sum,
                 usual.hasAlikeItems || usual.hasDates ? walk(draft, identities, Way.OF_FORMAT_2, true).sum : 0,
                 usual.hasSetOrMap ? walk(draft, identities, Way.AS_WRITTEN, true).sum : 0,
-                wholeOf(draft, identities)));
+                wholeOf(draft, identities),
+                keepsAnyOrder ? anyOrder : 0));
+    }
+
+    /** Zero if no walk of a collection can have chosen an order in it. Lookups come before their calls anyway. */
+    private static long inAnyOrder(Draft draft, LastingIdentities<Long> identities) {
+        var any = new Fingerprinter(new HashMap<>(), identities, Way.IN_ANY_ORDER, true, null);
+        draft.steps.stream().filter(Fingerprinter::counts).forEach(any::addAnywhere);
+        return any.hasList || any.hostCalls > 1 || any.otherSteps > 1 ? (any.sum + any.own) | 1 : 0;
+    }
+
+    private static boolean isForHost(Draft.Call call) {
+        return Names.isHost(call.target().claim.kernelName);
     }
 
     /** For comparing with a first request that a client of 0.5.0 sent before its promises had settled. */
@@ -82,8 +101,7 @@ final class Fingerprinter {
     private Fingerprinter walk(Draft draft) {
         int index = 0;
         for (Draft.Step step : draft.steps) {
-            // Only timing decides whether a stage completes inside the block.
-            if (!(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage)) {
+            if (counts(step)) {
                 add(index++, step);
             }
         }
@@ -91,13 +109,29 @@ final class Fingerprinter {
         return this;
     }
 
+    /** Only timing decides whether a stage completes inside the block. */
+    private static boolean counts(Draft.Step step) {
+        return !(step instanceof Draft.Resolve resolve && resolve.resolver().isOfStage);
+    }
+
+    /** A lookup's result counts as what was asked for. Others count alike, since which is used can follow from the order. */
+    private void addAnywhere(Draft.Step step) {
+        long before = sum;
+        add(0, step);
+        long hash = mix(0, sum - before);
+        sum = before + hash;
+        if (step instanceof Draft.Call call && isForHost(call)) {
+            hostCalls++;
+            stepsByResult.computeIfPresent(call.result(), (_, _) -> Long.hashCode(hash));
+        } else {
+            otherSteps++;
+        }
+    }
+
     private void add(int index, Draft.Step step) {
         if (step instanceof Draft.Call call) {
             add(mix(index, 0), call.target());
-            add(
-                    mix(index, 1),
-                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName), way),
-                    call.mentions());
+            add(mix(index, 1), new ValueHash(call.message(), isForHost(call), way.forMessage()), call.mentions());
             if (call.result() != null) {
                 stepsByResult.put(call.result(), index);
             }
@@ -120,6 +154,7 @@ final class Fingerprinter {
         sum += Fingerprint.term(place, hash.hash());
         own += Fingerprint.term(place, hash.shape());
         hasSetOrMap |= hash.hasSetOrMap();
+        hasList |= hash.hasUncountedList();
         hash.places().forEach(inner -> add(mix(place, inner.path()), inner, references));
     }
 
@@ -139,6 +174,7 @@ final class Fingerprinter {
         hasOwn |= item.hasOwn;
         hasGivenObjects |= item.hasGivenObjects;
         hasDates |= item.hasDates;
+        hasList |= item.hasList;
         hasAlikeItems = true;
         own += item.own == 0 ? 0 : Fingerprint.term(place, item.own);
     }
@@ -191,6 +227,8 @@ final class Fingerprinter {
         } else if (isAwaited && outcome instanceof Outcome.Reference && isUnpublished(held.inside.getFirst())) {
             // The session knows it only by its name.
             sum += Fingerprint.term(place, Fingerprint.identity(outcome));
+        } else if (outcome instanceof Outcome.Data(Value value) && way.equals(Way.IN_ANY_ORDER)) {
+            add(place, new ValueHash(value, false, way), held.inside);
         } else if (isUnpublished(held) || (held.own != null && !isAwaited)) {
             sum += Fingerprint.term(place, OWN);
             own += Fingerprint.term(place, identityOfOwn(held));

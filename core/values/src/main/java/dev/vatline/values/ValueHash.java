@@ -41,6 +41,14 @@ public final class ValueHash {
         }
     }
 
+    /** Which lists' order counts. */
+    public enum Lists {
+        ALL,
+        /** Only the outermost, which in a message has the method and its arguments. */
+        OUTERMOST,
+        NONE
+    }
+
     /**
      * What counts beyond the usual.
      *
@@ -49,13 +57,26 @@ public final class ValueHash {
      * @param numbersAlikeItems whether a set's items that differ only in their references count in their order, as in format 2
      * @param isAsWritten whether the order of every set and map counts
      */
-    public record Way(boolean tellsDecimals, @Nullable Orders orders, boolean numbersAlikeItems, boolean isAsWritten) {
-        public static final Way USUAL = new Way(false, null, false, false);
-        public static final Way OF_FORMAT_2 = new Way(false, null, true, false);
-        public static final Way AS_WRITTEN = new Way(true, null, false, true);
+    public record Way(
+            boolean tellsDecimals,
+            @Nullable Orders orders,
+            boolean numbersAlikeItems,
+            boolean isAsWritten,
+            Lists lists) {
+        public static final Way USUAL = new Way(false, null, false, false, Lists.ALL);
+        public static final Way OF_FORMAT_2 = new Way(false, null, true, false, Lists.ALL);
+        public static final Way AS_WRITTEN = new Way(true, null, false, true, Lists.ALL);
+        public static final Way IN_ANY_ORDER = new Way(false, null, false, false, Lists.NONE);
 
         public static Way strict(@Nullable Orders orders) {
-            return new Way(true, orders, false, false);
+            return new Way(true, orders, false, false, Lists.ALL);
+        }
+
+        /** The same, but the order of arguments always counts. */
+        public Way forMessage() {
+            return lists == Lists.NONE
+                    ? new Way(tellsDecimals, orders, numbersAlikeItems, isAsWritten, Lists.OUTERMOST)
+                    : this;
         }
     }
 
@@ -81,6 +102,7 @@ public final class ValueHash {
 
     private boolean hasSetOrMap;
     private boolean hasFields;
+    private boolean hasList;
 
     /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
     public ValueHash(Value value, boolean isForHost) {
@@ -113,6 +135,11 @@ public final class ValueHash {
 
     public boolean hasSetOrMap() {
         return hasSetOrMap;
+    }
+
+    /** Whether it has a list whose order its {@link Way} has left out. */
+    public boolean hasUncountedList() {
+        return hasList;
     }
 
     /** Whether the same value can have other bytes, as a set, a map or a record can. */
@@ -166,7 +193,11 @@ public final class ValueHash {
                 places.add(new Place((int) in.longValue(), 1, List.of()));
                 yield mix(7, 0);
             }
-            case LIST -> mix(8, in.isUnordered() && !hasOwnOrder() ? set() : list(isOutermost));
+            case LIST -> {
+                boolean isCounted = way.lists == Lists.ALL || (way.lists == Lists.OUTERMOST && isOutermost);
+                hasList |= !isCounted && !in.isUnordered();
+                yield mix(8, !isCounted || (in.isUnordered() && !hasOwnOrder()) ? set() : list(isOutermost));
+            }
             case FIELDS -> mix(9, fields());
         };
     }
@@ -216,6 +247,7 @@ public final class ValueHash {
         inner.places.forEach(place -> places.add(place.among(references)));
         kinds.add(mix(position, inner.shape()));
         hasSetOrMap |= inner.hasSetOrMap;
+        hasList |= inner.hasList;
         return inner.hash;
     }
 

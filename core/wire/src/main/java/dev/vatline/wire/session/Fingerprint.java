@@ -35,10 +35,26 @@ public record Fingerprint(
      * @param formerHash what an earlier client had for {@code hash}, or zero if that is the same
      * @param written one that counts the order of all sets and maps as they were written, or zero if there are none
      * @param whole one that counts all that must be equal, for comparing with an {@link OpenSum}. Keys do not keep it.
+     * @param anyOrder one in which the order of calls and of lists' items does not count. It is zero if there is no such order, and
+     *     before cluster version 7.
      */
-    public record Details(long values, boolean hasGivenObjects, long order, long formerHash, long written, long whole) {
+    public record Details(
+            long values,
+            boolean hasGivenObjects,
+            long order,
+            long formerHash,
+            long written,
+            long whole,
+            long anyOrder) {
         private boolean contradicts(Details other) {
             return values != other.values || (order != other.order && written != other.written);
+        }
+
+        /** A JVM chooses the order in which a program walks a {@code Map.of}, so a true retry can have another. */
+        private boolean mayDifferOnlyInOrder(Details other, boolean isOfSameProcess) {
+            return anyOrder == other.anyOrder
+                    ? anyOrder != 0
+                    : !isOfSameProcess && (anyOrder == 0 || other.anyOrder == 0);
         }
 
         private boolean mayDifferOnlyInNewObjects(Details other) {
@@ -51,6 +67,7 @@ public record Fingerprint(
 
     private static final int HAS_DETAILS = 2;
     private static final int IS_OPEN = 4;
+    private static final int HAS_ANY_ORDER = 8;
 
     private static final int SHAPE_BITS = 40;
 
@@ -79,7 +96,8 @@ public record Fingerprint(
                         details.order,
                         details.formerHash,
                         details.written,
-                        whole));
+                        whole,
+                        details.anyOrder));
     }
 
     public Fingerprint with(@Nullable Details details) {
@@ -121,7 +139,10 @@ public record Fingerprint(
             return Match.SAME;
         }
         boolean areComparable = isOfSameProcess || (areAlike && !lacksShapes);
-        return areComparable && isExact && later.isExact ? Match.OTHER : Match.UNSURE;
+        boolean mayBeReordered = details != null
+                && later.details != null
+                && details.mayDifferOnlyInOrder(later.details, isOfSameProcess);
+        return areComparable && isExact && later.isExact && !mayBeReordered ? Match.OTHER : Match.UNSURE;
     }
 
     private boolean hasHash(long earlier) {
@@ -165,7 +186,12 @@ public record Fingerprint(
             open.write(out.number(hash).number(own).tag(IS_OPEN));
             return;
         }
-        out.number(hash).number(own).tag((isExact ? IS_EXACT : 0) | (details == null ? 0 : HAS_DETAILS));
+        long anyOrder = details == null ? 0 : details.anyOrder;
+        out.number(hash)
+                .number(own)
+                .tag((isExact ? IS_EXACT : 0)
+                        | (details == null ? 0 : HAS_DETAILS)
+                        | (anyOrder == 0 ? 0 : HAS_ANY_ORDER));
         if (details != null) {
             out.number(details.values)
                     .flag(details.hasGivenObjects)
@@ -173,6 +199,9 @@ public record Fingerprint(
                     .number(details.formerHash)
                     .number(details.written)
                     .number(details.whole);
+        }
+        if (anyOrder != 0) {
+            out.number(anyOrder);
         }
     }
 
@@ -183,7 +212,7 @@ public record Fingerprint(
         if (tag == IS_OPEN) {
             return of(OpenSum.read(in));
         }
-        if (tag > (IS_EXACT | HAS_DETAILS)) {
+        if ((tag & ~(IS_EXACT | HAS_DETAILS | HAS_ANY_ORDER)) != 0) {
             throw Decoder.unknown("fingerprint", tag);
         }
         return new Fingerprint(
@@ -192,7 +221,14 @@ public record Fingerprint(
                 (tag & IS_EXACT) != 0,
                 (tag & HAS_DETAILS) == 0
                         ? null
-                        : new Details(in.number(), in.flag(), in.number(), in.number(), in.number(), in.number()),
+                        : new Details(
+                                in.number(),
+                                in.flag(),
+                                in.number(),
+                                in.number(),
+                                in.number(),
+                                in.number(),
+                                (tag & HAS_ANY_ORDER) == 0 ? 0 : in.number()),
                 null);
     }
 

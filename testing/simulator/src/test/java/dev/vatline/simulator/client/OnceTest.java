@@ -274,7 +274,9 @@ class OnceTest extends ClientTestBase {
                     .isOne();
         }
         assertFails(() -> client.await(clear(random, "ann", "cy", "bob", "ann", "bob")), NOT_RUN, "KeyReused");
-        assertFails(() -> client.await(clear(random, "ann", "bob", "cy", "bob", "ann")), NOT_RUN, "KeyReused");
+        assertFails(() -> client.await(clear(random, "ann", "bob", "cy", "ann", "cy")), NOT_RUN, "KeyReused");
+        // The list may have been copied from a set.
+        assertFails(() -> client.await(clear(random, "ann", "bob", "cy", "bob", "ann")), UNKNOWN, "KeyReused");
     }
 
     @ParameterizedTest
