@@ -7,7 +7,7 @@ ran again. When the clocks jumped under running nodes, the keys held.
 
 **Cause.** A kernel leaves *leaps* out of a key's life. Its leader noted a leap for a step of the time that it saw itself, and for an
 outage only if kernels had one replica. So with three, the two days of the outage counted. Stories' retention, sessions and the end of
-`KeyLost` use the same leaps. A step that came while a kernel had no leader was missed in the same way.
+`KeyLost` use the same leaps. By reading, a step that came while a kernel had no leader was missed in the same way.
 
 **Options.**
 
@@ -22,4 +22,4 @@ last longer by that idle time.
 
 **Left.** Timers still fire by a wrong clock that most nodes share, since a restart after two true days looks the same.
 
-**Tests.** `ClocksTest.aClusterThatRestartsByAWrongClockKeepsItsKeys` and `aKeyOutlastsAJumpThatOnlyTheNextLeaderMeets`.
+**Test.** `ClocksTest.aClusterThatRestartsByAWrongClockKeepsItsKeys`. A test of the step with no leader passed without the fix too, and was not kept.

@@ -734,24 +734,6 @@ class ClocksTest {
         assertThat(notes()).filteredOn("paid"::equals).hasSize(2);
     }
 
-    /** The nodes have been up for longer than the jump, and only the leader that dies could have noted it in the kernel. */
-    @Test
-    void aKeyOutlastsAJumpThatOnlyTheNextLeaderMeets() {
-        start(threeNodes());
-        world.skip(Duration.ofDays(3));
-        client.await(client.once("invoice-2", () -> desk.note("paid again")));
-        world.nodes().forEach(node -> node.setClockError(TWO_DAYS));
-        SimulatedNode leader = world.leaderOf(0);
-        world.nodes().stream().filter(node -> node != leader).forEach(node -> node.fillDisk(true));
-        leader.crash();
-        world.run(Duration.ofSeconds(25));
-        world.nodes().forEach(node -> node.fillDisk(false));
-        world.run(Duration.ofSeconds(45));
-
-        client.await(client.once("invoice-2", () -> desk.note("paid again")));
-        assertThat(notes()).containsOnlyOnce("paid again");
-    }
-
     @Test
     void aKeyOutlastsAJumpThatIsBelievedAndExpiresAfterADayHasBeenMeasured() {
         start(threeNodes().nodesPerRegion(1).replicas(1));
