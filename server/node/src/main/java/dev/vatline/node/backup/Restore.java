@@ -1,13 +1,11 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.base.Decoder;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Restored;
-import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.log.store.OfflineRows;
@@ -18,8 +16,8 @@ import dev.vatline.node.migration.CannotMigrateException;
 import dev.vatline.node.migration.OldBackupKernel;
 import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.runtime.service.ServiceProgram;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -98,13 +96,18 @@ public record Restore(Path folder, Manifest manifest) {
             if (isFound.get() || !Files.exists(BackupFolder.kernelFile(folder, kernel))) {
                 return true;
             }
-            read(kernel, row -> isFound.compareAndSet(false, isService(row)), _ -> {});
+            read(kernel, row -> isFound.compareAndSet(false, mentionsService(row)), _ -> {});
         }
         return isFound.get();
     }
 
-    private static boolean isService(Row row) {
-        return row.key()[0] == Space.VATS.code() && ServiceProgram.isNamed(Vat.read(new Decoder(row.value())).program);
+    /**
+     * A service that is being made or moved is in no kernel's table of vats, but in a queue, a link or the directory. So any row
+     * counts that names the services' program, or the call that makes one.
+     */
+    private static boolean mentionsService(Row row) {
+        String bytes = new String(row.value(), StandardCharsets.ISO_8859_1);
+        return bytes.contains(Surroundings.SERVICE) || bytes.contains("createService");
     }
 
     /** Writes a founder's replicas, the map's too. That map has no token until {@code init}. The salt is a random number. */
