@@ -21,7 +21,7 @@ Batches are changes of rows, so no program runs. The result is an ordinary backu
 | After the archiver's restart | Go on where it was | Not built. It has no private key, so it would need its places in the clear. It makes a full copy. |
 | One kernel alone | Restore it | Impossible, since its peers remember later calls. So `abandon` stays. |
 
-The libraries are AWS's SDK with its plainest HTTP client, and Tink's HPKE. Their 33 jars are not on a node's class path. The SDK is given its region, credentials, mode of defaults and an empty profile, since it would otherwise look for them, also at a machine's metadata address.
+The libraries are AWS's SDK with [Apache's HTTP client](../bugs/store-that-hangs.md), and Tink's HPKE. Their jars are not on a node's class path. The SDK is given its region, credentials, mode of defaults and an empty profile, since it would otherwise look for them, also at a machine's metadata address.
 
 ## A cheaper cut
 
@@ -92,7 +92,7 @@ An independent reading, by a model, found no way to restore a state that the clu
 | Another cluster's cut was restored, if its whole archive had been copied in and had the same key. | The cut must be of the cluster that has claimed the archive. |
 | A local restore of six spread replicas wanted six regions. So six nodes became 18, with `region` placement. | It wants three regions. |
 
-A segment that is lost from the middle of a chain is still found only by a restore or its `--check`. Listing both chains at each cut would find it, at one request for each thousand segments.
+A segment that was lost from the middle of a chain was then found only by a restore or its `--check`. [The archiver now lists both chains](../bugs/cuts-that-could-not-be-restored.md).
 
 Nothing had tested that void batches stay out. `ArchiveVoidsTest` cuts a leader off from its followers while a neighbour runs ahead of it, with three replicas and with six. An archiver that takes every batch for final gave a wrong restore in 6 of 8 seeds.
 With only two nodes a region it did in 2 of 7, and never with six replicas, where the neighbour has a copy of the lost batch. The test also fails without stamps. The random runs still show neither.

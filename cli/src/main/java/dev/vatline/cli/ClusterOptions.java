@@ -69,6 +69,15 @@ public final class ClusterOptions {
         }
     }
 
+    /** These options, with the token that its file has now. They stay as they are while the file holds none. */
+    public ClientOptions withTokenOfNow(ClientOptions options) {
+        try {
+            return withOwnToken(options);
+        } catch (UncheckedIOException | IllegalArgumentException _) {
+            return options;
+        }
+    }
+
     private static LocalCluster local() {
         Path folder = Folders.lastingCluster();
         if (LocalCluster.existsIn(folder)) {

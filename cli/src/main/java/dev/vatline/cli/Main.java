@@ -51,6 +51,7 @@ import dev.vatline.cli.programs.VersionsCommand;
 import dev.vatline.cli.sim.SimCommand;
 import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.netty.HostNames;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -148,6 +149,7 @@ public final class Main {
                         "'prepare' records a cache for quick starts, as when an image is built. In a checkout, 'test' runs every check, 'audit' checks the manual's promises from outside, and 'release' builds the archive.");
         Usage.hideEmptyParts(commandLine);
         return commandLine
+                .registerConverter(Path.class, LocalPath::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler(Errors::reportMisuse)

@@ -3,6 +3,8 @@ package dev.vatline.cli.admin;
 import dev.vatline.cli.Json;
 import dev.vatline.cli.archive.ArchiveKeys;
 import dev.vatline.cli.archive.Stores;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminLines;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -11,6 +13,7 @@ import dev.vatline.node.archive.ArchiveNames;
 import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.node.archive.Archiver;
+import dev.vatline.node.archive.MissingSegments;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.config.Times;
 import dev.vatline.node.diagnosis.Words;
@@ -22,11 +25,11 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,6 +98,12 @@ public final class ArchiveCommand {
         }
 
         @Override
+        public void namedLate(Duration by) {
+            System.err.println(Instant.now() + " That is " + Words.time(by.toMillis())
+                    + " later than the cluster's time, since a wrong clock has put an earlier cut in the future.");
+        }
+
+        @Override
         public void failed(String what) {
             System.err.println(Instant.now() + " Will try again, since " + what);
         }
@@ -129,10 +138,13 @@ public final class ArchiveCommand {
             throws InterruptedException {
         Archiver.Schedule schedule = intervals.schedule();
         var target = new Archiver.Target(Stores.open(archive), ArchiveKeys.sealer(key));
+        AdminClient admin = operator.client();
+        ClientOptions first = operator.cluster.operatorOptions();
+        System.out.println(Instant.now() + " Archiving to " + target.store() + ".");
         try (var archiver = new Archiver(
-                operator.client(),
+                admin.withTokenFrom(() -> operator.cluster.withTokenOfNow(first).token()),
                 CompletableFuture::join,
-                InstantSource.system(),
+                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
                 new SecureRandom(),
                 target,
                 schedule,
@@ -145,15 +157,17 @@ public final class ArchiveCommand {
 
     @Command(
             name = "list",
-            description = "Show the times that can be restored, and the gaps. It needs no key and no cluster.")
-    void list(
+            description =
+                    "Show the times that can be restored, and the gaps. It needs no key and no cluster. It exits with 1 if a segment is missing.")
+    int list(
             @Parameters(paramLabel = "ARCHIVE", description = Stores.DESCRIPTION) Path archive,
             @Option(names = "--json", description = "Print the result as one line of JSON.") boolean json) {
         ArchiveStore store = Stores.open(archive);
         if (!ArchiveNames.isArchive(store)) {
             throw new IllegalArgumentException(store + " is not an archive");
         }
-        List<Span> spans = spansOf(ArchiveNames.cutsIn(store));
+        List<Cut> cuts = ArchiveNames.cutsIn(store);
+        List<Span> spans = spansOf(cuts);
         System.out.println(
                 json
                         ? Json.line(spans)
@@ -163,6 +177,9 @@ public final class ArchiveCommand {
                                         .map(span ->
                                                 span.from + " to " + span.to + ": " + Words.count(span.cuts, "cut"))
                                         .collect(Collectors.joining("\n  (a gap)\n")));
+        List<String> missing = MissingSegments.under(cuts, store);
+        missing.forEach(System.err::println);
+        return missing.isEmpty() ? 0 : 1;
     }
 
     @Command(name = "unpack", description = "Turn one cut into an ordinary backup, which is not encrypted.")

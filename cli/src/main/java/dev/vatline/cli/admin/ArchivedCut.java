@@ -59,10 +59,10 @@ final class ArchivedCut {
         Encryption.Opener opener = ArchiveKeys.opener(key);
         ArchiveStore store = Stores.open(archive);
         ArchiveNames.Cut cut = Unpacking.lastCut(store, wanted);
-        System.err.println("Unpacking the cut of " + cut.time()
+        System.err.println("Unpacking the cut of " + cut.time() + " in " + folder
                 + (wanted.equals(Instant.MAX)
                         ? "."
-                        : ", which is "
+                        : ". That is "
                                 + Words.time(
                                         Duration.between(cut.time(), wanted).toMillis()) + " earlier."));
         Unpacking.unpack(store, opener, cut, folder);

@@ -44,6 +44,15 @@ class ArchiveIT {
         assertThat(vatline.run("restore saved --check --at latest --key ops.pub")
                         .output())
                 .contains("not a private key");
+        assertThat(vatline.run("archive follow s3://backups/settlement --encrypt-to ops.pub")
+                        .output())
+                .contains("is an address", ".toml");
+        Path volume = Files.createDirectory(folder.resolve("volume"));
+        ProcessBuilder check = vatline.command("restore saved --check --at latest --key ops.key");
+        check.environment().put("TMPDIR", volume.toString());
+        try (var output = check.redirectErrorStream(true).start().inputReader()) {
+            assertThat(output.readAllAsString()).contains(" in " + volume.resolve("vatline-cut"), "is intact");
+        }
         vatline.succeed("archive key other.key other.pub");
         assertThat(vatline.run("restore saved --check --at latest --key other.key")
                         .output())
@@ -79,8 +88,8 @@ class ArchiveIT {
             ArchiveStore store = Stores.open(folder.resolve("bucket.toml"));
             String cut = store.list("cuts").getFirst();
             assertThat(store.has(cut)).isTrue();
-            store.delete(cut);
-            store.delete(cut);
+            store.delete(List.of(cut));
+            store.delete(List.of(cut));
             assertThat(store.has(cut)).isFalse();
             assertThat(store.get(cut)).isEmpty();
             assertThat(store.list("cuts")).isNotEmpty().doesNotContain(cut);

@@ -164,7 +164,7 @@ public final class Node implements Acceptor {
                 firstLoop, machine.storage(), self, adminRouter, () -> shards.tell(NodeLoop::metadataChanged));
         var decisions = new DecisionCopier(
                 firstLoop, self, adminRouter, kernel -> shards.of(kernel).loop, () -> time.nowMillis(firstLoop));
-        archived = new ArchiveNote(firstLoop, machine.storage());
+        archived = new ArchiveNote(firstLoop, machine.storage(), () -> time.nowMillis(firstLoop));
         adminHandler = new AdminHandler(
                 self,
                 shards,

@@ -28,9 +28,11 @@ public final class Ports {
     /** Each holds the UDP port of the same number, so that a cluster that is set up at the same time picks others. */
     private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
-    /** A claim ends with its process, but a cluster may not. Each link here leads to a file in its cluster's folder. */
-    private static final Path RESERVATIONS =
-            Path.of(System.getProperty("java.io.tmpdir"), "vatline-ports-" + System.getProperty("user.name"));
+    /**
+     * A claim ends with its process, but a cluster may not. Each link here leads to a file in its cluster's folder. Ports are the
+     * whole machine's, so this does not follow {@code TMPDIR}.
+     */
+    private static final Path RESERVATIONS = Path.of("/tmp", "vatline-ports-" + System.getProperty("user.name"));
 
     private Ports() {}
 

@@ -14,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,10 +21,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** An archiver of a world, and a store in memory that can fail. Objects are not encrypted, but bound to their names by a digest. */
 public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     private static final int DIGEST_BYTES = 32;
+    private static final int PAGE_NAMES = 20;
 
     /** By name. A test may damage them. */
     public final NavigableMap<String, byte[]> objects = new TreeMap<>();
@@ -35,6 +36,8 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     private final World world;
     private final SplittableRandom random;
     private double failingShare;
+    private Consumer<String> beforeCall = _ -> {};
+    private boolean isListed = true;
     private int storedCuts;
 
     public SimulatedArchive(World world) {
@@ -43,11 +46,10 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     }
 
     public Archiver archiver(AdminClient admin, Archiver.Schedule schedule) {
-        InstantSource clock = world::now;
         return new Archiver(
                 admin,
                 world::await,
-                clock,
+                () -> world.nowNanos() / 1_000_000,
                 random.split(),
                 new Archiver.Target(this, SimulatedArchive::seal),
                 schedule,
@@ -64,6 +66,16 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     /** Has that share of its calls fail. A put that fails may have taken effect. */
     public void setFailingShare(double share) {
         failingShare = share;
+    }
+
+    /** It hears of each call, as in {@code put full/...}, and may take time or throw. */
+    public void setBeforeCall(Consumer<String> listener) {
+        beforeCall = listener;
+    }
+
+    /** As a bucket does that tidies the path of an object, and not the prefix of a listing. */
+    public void hideFromListings() {
+        isListed = false;
     }
 
     public List<Cut> cuts() {
@@ -96,6 +108,7 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
 
     @Override
     public void put(String name, byte[] contents) {
+        beforeCall.accept("put " + name);
         mayFail();
         byte[] earlier = objects.put(name, contents);
         if (earlier != null && !Arrays.equals(earlier, contents)) {
@@ -106,6 +119,7 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
 
     @Override
     public Optional<byte[]> get(String name) {
+        beforeCall.accept("get " + name);
         mayFail();
         return Optional.ofNullable(objects.get(name));
     }
@@ -116,17 +130,23 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
     }
 
     @Override
-    public List<String> list(String folder) {
+    public Page page(String folder, String after) {
+        beforeCall.accept("list " + folder);
         mayFail();
-        return objects.keySet().stream()
-                .filter(name -> name.startsWith(folder + "/"))
+        List<String> names = objects.tailMap(after, false).keySet().stream()
+                .filter(name -> isListed && name.startsWith(folder + "/"))
+                .limit(PAGE_NAMES)
                 .toList();
+        return new Page(names, names.size() < PAGE_NAMES);
     }
 
     @Override
-    public void delete(String name) {
-        mayFail();
-        objects.remove(name);
+    public void delete(List<String> names) {
+        for (String name : names) {
+            beforeCall.accept("delete " + name);
+            mayFail();
+            objects.remove(name);
+        }
     }
 
     /** How many it has stored, of which some may have been pruned. */

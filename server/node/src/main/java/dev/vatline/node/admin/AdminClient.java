@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,14 @@ public final class AdminClient implements Administration {
     private final Loop loop;
     private final Dialer dialer;
     private final List<Address> addresses;
-    private final String token;
+    private final Supplier<String> token;
     private int next;
 
     public AdminClient(Loop loop, Dialer dialer, List<Address> addresses, String token) {
+        this(loop, dialer, addresses, () -> token);
+    }
+
+    private AdminClient(Loop loop, Dialer dialer, List<Address> addresses, Supplier<String> token) {
         if (addresses.isEmpty()) {
             throw new IllegalArgumentException("at least one node's address is needed");
         }
@@ -56,6 +61,16 @@ public final class AdminClient implements Administration {
                 dialer,
                 Stream.concat(first.stream(), addresses.stream()).distinct().toList(),
                 token);
+    }
+
+    /** It tries these when its own addresses fail. */
+    public AdminClient orElseAt(List<Address> others) {
+        return new AdminClient(loop, dialer, others, token).startingAt(addresses);
+    }
+
+    /** It asks for the token whenever it connects, on any thread. */
+    public AdminClient withTokenFrom(Supplier<String> source) {
+        return new AdminClient(loop, dialer, addresses, source);
     }
 
     public AdminClient withToken(String other) {
@@ -145,7 +160,7 @@ public final class AdminClient implements Administration {
      */
     public CompletableFuture<AdminReply> replaceToken(String secret) {
         var replaced = withToken(secret);
-        return ask(new AdminRequest.Amend(new MetadataChange.Rekey(Tokens.digest(token), Tokens.digest(secret))))
+        return ask(new AdminRequest.Amend(new MetadataChange.Rekey(Tokens.digest(token.get()), Tokens.digest(secret))))
                 .thenCompose(reply -> addresses.stream()
                         .map(replaced::isWelcomeAt)
                         .reduce((one, other) -> one.thenCombine(other, Boolean::logicalOr))
@@ -162,7 +177,7 @@ public final class AdminClient implements Administration {
 
     /** A connection to one node that stays open for many requests. */
     public AdminLine open(Address address) {
-        return new AdminLine(loop, dialer, address, token, "its connection was lost: ");
+        return new AdminLine(loop, dialer, address, token.get(), "its connection was lost: ");
     }
 
     public AdminLines lines() {
@@ -170,7 +185,7 @@ public final class AdminClient implements Administration {
     }
 
     private AdminLine dial(Address address) {
-        return new AdminLine(loop, dialer, address, token, "cannot reach " + address + ": ");
+        return new AdminLine(loop, dialer, address, token.get(), "cannot reach " + address + ": ");
     }
 
     private static boolean lacksLeader(AdminReply reply) {

@@ -5,7 +5,6 @@ import dev.vatline.platform.Loop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** One {@link AdminLine} to each node that is asked. One that has failed is dialled again for the next request. Any thread may use it. */
@@ -36,17 +35,21 @@ public final class AdminLines {
     }
 
     public CompletableFuture<AdminReply> askAfter(long delayNanos, Address node, AdminRequest request) {
-        CompletableFuture<Address> due = new CompletableFuture<>();
-        loop.execute(() -> loop.schedule(delayNanos, () -> due.complete(node)));
-        return due.thenCompose(_ -> ask(node, request));
+        return pause(delayNanos).thenCompose(_ -> ask(node, request));
     }
 
-    /** Makes a request at intervals, and ignores the replies. The condition is tested on the loop. */
-    public void repeat(Address node, AdminRequest request, long intervalNanos, BooleanSupplier isWanted) {
+    public CompletableFuture<AdminReply> pause(long nanos) {
+        CompletableFuture<AdminReply> over = new CompletableFuture<>();
+        loop.execute(() -> loop.schedule(nanos, () -> over.complete(new AdminReply.Done())));
+        return over;
+    }
+
+    /** Runs a task on the loop at intervals, until the lines are closed. */
+    public void repeat(long intervalNanos, Runnable task) {
         loop.execute(() -> loop.schedule(intervalNanos, () -> {
-            if (!isClosed && isWanted.getAsBoolean()) {
-                var _ = ask(node, request);
-                repeat(node, request, intervalNanos, isWanted);
+            if (!isClosed) {
+                task.run();
+                repeat(intervalNanos, task);
             }
         }));
     }

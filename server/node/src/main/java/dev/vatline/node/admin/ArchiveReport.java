@@ -8,12 +8,17 @@ import java.util.Optional;
 /**
  * How far a cluster is archived, as one node was told.
  *
- * @param cutMillis the time of the last cut that is stored, or zero if the archiver has stored none
+ * @param cutMillis the time of the last cut that is stored, or zero if the archiver knows of none that can be restored
  * @param ageMillis since that time
  */
 public record ArchiveReport(long cutMillis, long ageMillis) {
     /** An archiver cuts at least twice in this time. */
     public static final Duration GAP = Duration.ofMinutes(5);
+
+    /** The node's time, unless the cut is not yet in its past. */
+    public Optional<Long> nowMillis() {
+        return ageMillis > 0 ? Optional.of(cutMillis + ageMillis) : Optional.empty();
+    }
 
     /** A node that was down knows only of an earlier cut, so the latest counts. */
     static Optional<String> notice(AdminReply.Reports reports) {
@@ -24,7 +29,7 @@ public record ArchiveReport(long cutMillis, long ageMillis) {
                 .map(latest -> "the archive has a gap: %s. See the output of `vatline archive follow`"
                         .formatted(
                                 latest.cutMillis == 0
-                                        ? "no cut has been stored yet"
+                                        ? "no cut has been stored yet, or the last cannot be restored"
                                         : "its last cut is of %s, %d minutes ago"
                                                 .formatted(
                                                         Instant.ofEpochSecond(latest.cutMillis / 1000),

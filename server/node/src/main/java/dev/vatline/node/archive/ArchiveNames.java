@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The names of an archive's objects. They say enough to list and prune it with no key. */
 public final class ArchiveNames {
@@ -25,12 +24,13 @@ public final class ArchiveNames {
     private static final String TIME = "\\d{8}T\\d{6}\\.\\d{3}Z";
     private static final String CHAIN = TIME + "-\\p{XDigit}{16}";
     private static final Pattern OF_CUT = Pattern.compile("cuts/(%s)_(%2$s)_(%2$s)_(\\d{1,18})".formatted(TIME, CHAIN));
-    private static final Pattern OF_SEGMENT = Pattern.compile("(?:log|full)/(%s)/(\\d{12})".formatted(CHAIN));
+    private static final Pattern OF_SEGMENT = Pattern.compile(
+            "(?:log|full)/(%s)/(\\d{12})(?:%s)?".formatted(CHAIN, Pattern.quote(FolderStore.UNFINISHED)));
 
     /**
      * A moment that can be restored.
      *
-     * @param time the cut has nothing that happened later
+     * @param time by the cluster's clocks. The cut has nothing that happened later, and a later cut has a later time.
      * @param full the chain of the full copy that it builds on
      * @param firstSegment of the log's chain, that it needs
      */
@@ -41,15 +41,28 @@ public final class ArchiveNames {
     }
 
     /** One object of a chain. */
-    record Segment(String name, String chain, long number) {}
+    record Segment(String name, String chain, long number) {
+        /** A text that sorts after all the names of its chain, and before those of the next. */
+        String afterItsChain() {
+            return name.substring(0, name.lastIndexOf('/')) + "/z";
+        }
+    }
 
     private ArchiveNames() {}
 
     /** Oldest first. Objects with other names are not the archive's, and are left alone. */
     public static List<Cut> cutsIn(ArchiveStore store) {
-        return matching(store, CUTS, OF_CUT)
-                .map(name -> new Cut(parse(name.group(1)), name.group(2), name.group(3), Long.parseLong(name.group(4))))
-                .toList();
+        return cutsAmong(store.list(CUTS));
+    }
+
+    /** Those of this time or later. */
+    static List<Cut> cutsFrom(ArchiveStore store, Instant time) {
+        return cutsAmong(store.list(CUTS, CUTS + "/" + TIMES.format(time)));
+    }
+
+    static Optional<Cut> cutNamed(String name) {
+        return match(name, OF_CUT)
+                .map(cut -> new Cut(parse(cut.group(1)), cut.group(2), cut.group(3), Long.parseLong(cut.group(4))));
     }
 
     /** Whether an archiver has written to it. */
@@ -66,10 +79,8 @@ public final class ArchiveNames {
         return "%s %016x".formatted(metadata.map().cluster(), metadata.fingerprint());
     }
 
-    static List<Segment> segmentsIn(ArchiveStore store, String folder) {
-        return matching(store, folder, OF_SEGMENT)
-                .map(name -> new Segment(name.group(), name.group(1), Long.parseLong(name.group(2))))
-                .toList();
+    static Optional<Segment> segmentNamed(String name) {
+        return match(name, OF_SEGMENT).map(found -> new Segment(name, found.group(1), Long.parseLong(found.group(2))));
     }
 
     static String chain(Instant begun, long id) {
@@ -84,8 +95,12 @@ public final class ArchiveNames {
         return String.format(Locale.ROOT, "%s/%s/%012d", folder, chain, number);
     }
 
-    private static Stream<Matcher> matching(ArchiveStore store, String folder, Pattern pattern) {
-        return store.list(folder).stream().sorted().map(pattern::matcher).filter(Matcher::matches);
+    private static List<Cut> cutsAmong(List<String> names) {
+        return names.stream().flatMap(name -> cutNamed(name).stream()).toList();
+    }
+
+    private static Optional<Matcher> match(String name, Pattern pattern) {
+        return Optional.of(pattern.matcher(name)).filter(Matcher::matches);
     }
 
     private static Instant parse(String time) {

@@ -9,16 +9,21 @@ import dev.vatline.node.file.SavedFile;
 import dev.vatline.platform.Loop;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** What an archiver last told this node. It is saved, so that a gap still shows after a restart. It belongs to one loop. */
 public final class ArchiveNote {
-    private final Loop loop;
+    private final LongSupplier nowMillis;
     private final SavedFile file;
     private Optional<Long> cutMillis;
 
-    /** Blocks. */
-    public ArchiveNote(Loop loop, Storage storage) {
-        this.loop = loop;
+    /**
+     * Blocks.
+     *
+     * @param nowMillis the cluster's time
+     */
+    public ArchiveNote(Loop loop, Storage storage, LongSupplier nowMillis) {
+        this.nowMillis = nowMillis;
         file = new SavedFile(loop, storage, "archived");
         cutMillis = Optional.ofNullable(file.load())
                 .map(saved -> Decoder.whole(saved, in -> in.list(Decoder::number)))
@@ -37,7 +42,11 @@ public final class ArchiveNote {
         reply.accept(new AdminReply.Done());
     }
 
+    /** A cut that a wrong clock has put in the future counts as none, or it would hide a gap until then. */
     public Optional<ArchiveReport> report() {
-        return cutMillis.map(millis -> new ArchiveReport(millis, Math.max(0, loop.wallMillis() - millis)));
+        long now = nowMillis.getAsLong();
+        return cutMillis
+                .map(millis -> millis > now + ArchiveReport.GAP.toMillis() ? 0 : millis)
+                .map(millis -> new ArchiveReport(millis, Math.max(0, now - millis)));
     }
 }

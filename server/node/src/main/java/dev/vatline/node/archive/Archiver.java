@@ -10,24 +10,25 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.Snapshot;
+import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.diagnosis.Probe.Waiter;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.Labels;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +40,16 @@ public final class Archiver implements AutoCloseable {
     public static final Duration POLL = Duration.ofSeconds(1);
 
     private static final Duration RETRY = Duration.ofSeconds(10);
-    private static final Duration LOOK_AT_MAP = Duration.ofSeconds(10);
+    private static final Duration LOOK_AT_MAP = Duration.ofSeconds(2);
     private static final Duration PRUNE = Duration.ofHours(1);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+
+    /** The replicas keep the rows about this long for a full copy that does not get on. */
+    private static final Duration STORE_PATIENCE = Duration.ofMinutes(2);
+
+    private static final int MOST_TIME_QUESTIONS = 6;
+    private static final long AT_ONCE = Long.MIN_VALUE;
+    private static final long NEVER = Long.MAX_VALUE;
 
     /**
      * What the operator chooses.
@@ -60,47 +69,68 @@ public final class Archiver implements AutoCloseable {
 
         default void cut(ArchiveNames.Cut cut) {}
 
+        /** The archive has a cut of a time that has not come, so a new one had to be named later than it is. */
+        default void namedLate(Duration by) {}
+
         /** It will try again. */
         default void failed(String what) {}
     }
 
     /** A full copy that is whole, and the segment of the log from which batches follow it. */
-    private record Full(long cut, String chain, Chain.End end, long firstSegment) {}
+    private record Full(
+            long cut, String chain, Chain.End end, long firstSegment, SegmentWatch ofRows, SegmentWatch ofLog) {}
 
-    private final AdminClient admin;
+    /** The nodes' reports, and the cluster's time when they made them. */
+    private record Status(AdminReply.Reports reports, Instant time) {}
+
+    private final AdminClient given;
     private final AdminLines lines;
     private final Waiter waiter;
-    private final InstantSource clock;
+    private final LongSupplier steadyMillis;
+    private final ArchiverClock clock;
     private final RandomGenerator random;
     private final Target target;
     private final Schedule schedule;
     private final Listener listener;
     private final long reader;
+
+    /** The chains of the latest full copies that it gave up. */
+    private final Set<String> abandoned = new HashSet<>();
+
+    /** It also tries the nodes of the last map that was read, so that none is needed. */
+    private AdminClient admin;
+
+    private List<Address> nodes = List.of();
     private @Nullable LogCopy log;
 
     /** Null while the log's chain has none. */
     private @Nullable Full full;
 
-    private Instant lastStep = Instant.MIN;
-    private Instant fullDue = Instant.MIN;
-    private Instant cutDue = Instant.MIN;
-    private Instant pruneDue = Instant.MIN;
-    private Instant lookDue = Instant.MIN;
-    private Instant readDue = Instant.MIN;
+    private @Nullable Pruning pruning;
+
+    // These are by the steady clock.
+    private long fullDue = AT_ONCE;
+    private long cutDue = AT_ONCE;
+    private long lookDue = AT_ONCE;
+    private long readDue = AT_ONCE;
+    private long pruneDue = NEVER;
+
     private long lastCutMillis;
 
     /** @param random must give numbers that no other archiver has had */
     public Archiver(
             AdminClient admin,
             Waiter waiter,
-            InstantSource clock,
+            LongSupplier steadyMillis,
             RandomGenerator random,
             Target target,
             Schedule schedule,
             Listener listener) {
         this.admin = admin;
+        given = admin;
         this.waiter = waiter;
-        this.clock = clock;
+        this.steadyMillis = steadyMillis;
+        clock = new ArchiverClock(steadyMillis);
         this.random = random;
         this.target = target;
         this.schedule = schedule;
@@ -115,20 +145,14 @@ public final class Archiver implements AutoCloseable {
      * @throws IllegalStateException if the archive is another cluster's, or the cluster's version is too old
      */
     public boolean step() {
-        if (clock.instant().isBefore(lastStep)) {
-            // The clock has been set back, and the intervals must not grow by that much.
-            cutDue = lookDue = readDue = Instant.MIN;
-        }
-        lastStep = clock.instant();
-        if (isDue(fullDue)) {
-            attempt("no full copy was made", this::copyInFull);
+        if (isDue(fullDue) && !attempt("no full copy was made", this::copyInFull)) {
+            fullDue = after(schedule.cutEvery);
         }
         boolean hasMore = follow();
-        if (isDue(pruneDue)) {
-            pruneDue = clock.instant().plus(PRUNE);
-            attempt("old parts were not pruned", this::prune);
+        if (isDue(pruneDue) && !attempt("old parts were not pruned", this::prune)) {
+            pruneDue = soon();
         }
-        return hasMore;
+        return hasMore || isDue(pruneDue);
     }
 
     @Override
@@ -144,29 +168,25 @@ public final class Archiver implements AutoCloseable {
             return false;
         }
         if (isDue(lookDue)) {
-            lookDue = clock.instant().plus(LOOK_AT_MAP);
-            attempt(
-                    "the map was not read",
-                    () -> copy.follow(Snapshot.metadata(admin, waiter).map()));
+            boolean isRead = attempt(
+                    "the map was not read", () -> copy.follow(readMetadata().map()));
+            lookDue = after(isRead ? LOOK_AT_MAP : RETRY);
         }
         if (base != null && isDue(cutDue)) {
-            Instant started = clock.instant();
-            boolean isStored = attempt("no cut was stored", () -> cut(copy, base));
-            cutDue = isStored ? started.plus(schedule.cutEvery) : soon();
+            long next = after(schedule.cutEvery);
+            cutDue = attempt("no cut was stored", () -> cut(copy, base)) ? next : soon();
         }
         if (copy.hasGap()) {
             listener.failed("the log has a gap, so a new full copy is needed");
             log = null;
             full = null;
-            fullDue = Instant.MIN;
+            fullDue = AT_ONCE;
             return true;
         }
         var hasMore = new AtomicBoolean();
         if (isDue(readDue)) {
             boolean isRead = attempt("the log was not stored", () -> hasMore.set(copy.readOn()));
-            readDue = !isRead
-                    ? soon()
-                    : hasMore.get() ? Instant.MIN : clock.instant().plus(POLL.dividedBy(2));
+            readDue = !isRead ? soon() : hasMore.get() ? AT_ONCE : after(POLL.dividedBy(2));
         }
         return hasMore.get();
     }
@@ -175,38 +195,48 @@ public final class Archiver implements AutoCloseable {
         // Clients should not wait for a cut that cannot be stored.
         copy.chain.storeIfFull();
         long id = newNumber();
-        Instant started = now();
-        ClusterMetadata metadata = Snapshot.mark(admin, lines, waiter, id);
-        var name = new ArchiveNames.Cut(now().plusMillis(1), copy.chain.name, base.chain, base.firstSegment);
-        Manifest manifest = Backup.describe(admin, waiter, id, started, metadata);
+        Status status = readStatus();
+        List<ArchiveNames.Cut> later = ArchiveNames.cutsFrom(target.store, clock.now());
+        ClusterMetadata metadata = Snapshot.mark(admin, lines, waiter, status.reports, id);
+        Instant ended = clock.now().plusMillis(1);
+        Instant time = later.isEmpty()
+                ? ended
+                : Collections.max(List.of(ended, later.getLast().time().plusMillis(1)));
+        var name = new ArchiveNames.Cut(time, copy.chain.name, base.chain, base.firstSegment);
+        Manifest manifest = Backup.describe(admin, waiter, id, time, metadata);
         copy.follow(metadata.map());
         copy.readThrough(id);
-        byte[] object = new CutObject(manifest, base.cut, base.end, copy.chain.storeAll()).encode();
-        requireStored(copy, ArchiveNames.segment(ArchiveNames.FULL, base.chain, 1));
-        requireStored(copy, ArchiveNames.segment(ArchiveNames.LOG, copy.chain.name, base.firstSegment));
+        Chain.End end = copy.chain.storeAll();
+        requireStored(copy, base.ofRows, base.end);
+        requireStored(copy, base.ofLog, end);
+        byte[] object = new CutObject(manifest, base.cut, base.end, end).encode();
         target.store.put(name.name(), Encryption.seal(target.sealer, name.name(), object));
-        lastCutMillis = started.toEpochMilli();
-        announce(metadata.map());
+        lastCutMillis = status.time.toEpochMilli();
+        tellNodes(Optional.of(lastCutMillis));
         listener.cut(name);
+        if (time.isAfter(ended.plusMillis(ClusterTime.TOLERANCE_MILLIS))) {
+            listener.namedLate(Duration.between(ended, time));
+        }
     }
 
-    /** A chain loses its oldest segment first, when another archiver prunes it or the store is emptied, unmounted or expired. */
-    private void requireStored(LogCopy copy, String segment) {
-        if (!target.store.has(segment)) {
+    private void requireStored(LogCopy copy, SegmentWatch watch, Chain.End end) {
+        watch.findLoss(end.number()).ifPresent(segment -> {
             copy.giveUp();
+            retract();
             throw new BackupException(segment + " is no longer in the archive");
-        }
+        });
     }
 
     private void copyInFull() {
-        fullDue = clock.instant().plus(schedule.cutEvery);
-        ClusterMetadata before = Snapshot.metadata(admin, waiter);
+        ClusterMetadata before = readMetadata();
         if (before.clusterVersion() < Versions.V6) {
             throw new IllegalStateException("an archive needs cluster version 6; see `vatline status`");
         }
-        announce(before.map());
+        var _ = readStatus();
         claim(before);
-        Instant started = now();
+        pruning = null;
+        pruneDue = AT_ONCE;
+        long next = after(schedule.fullEvery);
         List<FullCopy> attempts = new ArrayList<>();
         if (log == null) {
             // The marks must still be in the logs when they are looked for.
@@ -223,11 +253,45 @@ public final class Archiver implements AutoCloseable {
                 },
                 () -> {
                     log = full == null ? null : log;
-                    attempts.forEach(FullCopy::discard);
+                    attempts.forEach(attempt -> abandoned.add(attempt.chain.name));
                     attempts.clear();
                 });
-        fullDue = started.plus(schedule.fullEvery);
-        pruneDue = Instant.MIN;
+        fullDue = next;
+    }
+
+    private ClusterMetadata readMetadata() {
+        ClusterMetadata metadata = Snapshot.metadata(admin, waiter);
+        learnNodes(metadata.map());
+        return metadata;
+    }
+
+    /** It sets the clock. A node tells its time only once it has been told of an archive whose last cut is in its past. */
+    private Status readStatus() {
+        for (int asked = 1; asked <= MOST_TIME_QUESTIONS; asked++) {
+            long askedMillis = steadyMillis.getAsLong();
+            AdminReply.Reports reports = Snapshot.status(admin, waiter);
+            learnNodes(reports.map());
+            Optional<Instant> time = clock.set(reports, askedMillis);
+            if (time.isPresent()) {
+                return new Status(reports, time.get());
+            } else if (asked < MOST_TIME_QUESTIONS - 1) {
+                tellNodes(Optional.of(lastCutMillis));
+            } else {
+                retract();
+            }
+            pause(FIRST_PAUSE.multipliedBy(asked));
+        }
+        throw new BackupException("too few nodes know the cluster's time; see `vatline status`");
+    }
+
+    private void learnNodes(ClusterMap map) {
+        List<Address> members =
+                map.members().stream().map(ClusterMap.Member::address).toList();
+        if (!members.equals(nodes)) {
+            nodes = members;
+            admin = given.orElseAt(members);
+            tellNodes(Optional.of(lastCutMillis));
+        }
     }
 
     private LogCopy newLog() {
@@ -236,7 +300,11 @@ public final class Archiver implements AutoCloseable {
 
     private Chain newChain(String folder) {
         return new Chain(
-                target.store, target.sealer, folder, ArchiveNames.chain(now(), newNumber()), schedule.segmentBytes);
+                target.store,
+                target.sealer,
+                folder,
+                ArchiveNames.chain(clock.now(), newNumber()),
+                schedule.segmentBytes);
     }
 
     /** Two clusters in one archive would prune each other's cuts, and a restore could take either's. */
@@ -252,17 +320,32 @@ public final class Archiver implements AutoCloseable {
         }
     }
 
-    private void announce(ClusterMap map) {
-        for (ClusterMap.Member node : map.members()) {
-            var _ = lines.ask(node.address(), new AdminRequest.Archived(Optional.of(lastCutMillis)));
+    /** Has the nodes report a gap until the next cut. They would keep the last one's time unless they forgot the archive first. */
+    private void retract() {
+        lastCutMillis = 0;
+        tellNodes(Optional.empty());
+        tellNodes(Optional.of(lastCutMillis));
+    }
+
+    private void tellNodes(Optional<Long> cutMillis) {
+        for (Address node : nodes) {
+            var _ = lines.ask(node, new AdminRequest.Archived(cutMillis));
         }
     }
 
     private void prune() {
-        Retention.prune(
-                target.store,
-                clock.instant().minus(schedule.keep),
-                log == null || full == null ? Set.of() : Set.of(log.chain.name, full.chain));
+        if (pruning == null) {
+            Instant now = clock.now();
+            abandoned.removeIf(chain -> ArchiveNames.beginningOf(chain).isBefore(now.minus(schedule.keep)));
+            Set<String> open = log == null || full == null ? Set.of() : Set.of(log.chain.name, full.chain);
+            pruning = new Pruning(target.store, schedule.keep, now, open, abandoned);
+        }
+        if (pruning.isDone()) {
+            pruning = null;
+            pruneDue = after(PRUNE);
+        } else {
+            pruning.advance();
+        }
     }
 
     private boolean attempt(String failure, Runnable work) {
@@ -275,16 +358,20 @@ public final class Archiver implements AutoCloseable {
         }
     }
 
-    private Instant soon() {
-        return clock.instant().plus(Collections.min(List.of(RETRY, schedule.cutEvery)));
+    private long soon() {
+        return after(Collections.min(List.of(RETRY, schedule.cutEvery)));
     }
 
-    private boolean isDue(Instant time) {
-        return !clock.instant().isBefore(time);
+    private long after(Duration time) {
+        return steadyMillis.getAsLong() + time.toMillis();
     }
 
-    private Instant now() {
-        return clock.instant().truncatedTo(ChronoUnit.MILLIS);
+    private boolean isDue(long millis) {
+        return steadyMillis.getAsLong() >= millis;
+    }
+
+    private void pause(Duration time) {
+        var _ = waiter.await(lines.pause(time.toNanos()));
     }
 
     private long newNumber() {
@@ -316,12 +403,9 @@ public final class Archiver implements AutoCloseable {
         @Override
         public void add(int kernel, AdminReply.Part part) {
             chain.add(new Item.Copied(kernel, part.rows()));
-            chain.storeIfFull();
+            persist(chain::storeIfFull);
             rows += part.rows().size();
-            var _ = follow();
-            if (!copy.equals(log)) {
-                throw new BackupException("the log was not kept up with meanwhile");
-            }
+            keepUp();
         }
 
         @Override
@@ -331,17 +415,36 @@ public final class Archiver implements AutoCloseable {
 
         @Override
         public Full finish() {
-            Full whole = new Full(cut, chain.name, chain.storeAll(), firstSegment);
+            persist(chain::storeAll);
             listener.copied(rows);
-            return whole;
+            return new Full(
+                    cut,
+                    chain.name,
+                    chain.storeAll(),
+                    firstSegment,
+                    new SegmentWatch(target.store, ArchiveNames.FULL, chain.name, 1),
+                    new SegmentWatch(target.store, ArchiveNames.LOG, copy.chain.name, firstSegment));
         }
 
-        void discard() {
-            var _ = attempt(
-                    "an unfinished copy was not deleted",
-                    () -> LongStream.rangeClosed(1, chain.nextNumber())
-                            .forEach(number ->
-                                    target.store.delete(ArchiveNames.segment(ArchiveNames.FULL, chain.name, number))));
+        /** A copy can take hours, so a store that fails for a while must not cost all of it. */
+        private void persist(Runnable storing) {
+            long limit = after(STORE_PATIENCE);
+            for (Duration pause = FIRST_PAUSE;
+                    !attempt("a part of the full copy was not stored", storing);
+                    pause = Collections.min(List.of(RETRY, pause.multipliedBy(2)))) {
+                if (isDue(limit)) {
+                    throw new BackupException("the store has failed for " + STORE_PATIENCE.toMinutes() + " minutes");
+                }
+                pause(pause);
+                keepUp();
+            }
+        }
+
+        private void keepUp() {
+            var _ = follow();
+            if (!copy.equals(log)) {
+                throw new BackupException("the log was not kept up with meanwhile");
+            }
         }
     }
 }

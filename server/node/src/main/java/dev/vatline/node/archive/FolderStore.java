@@ -3,6 +3,7 @@ package dev.vatline.node.archive;
 import dev.vatline.node.backup.BackupException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -11,12 +12,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /** An archive in a folder, with a file for each object. */
 public record FolderStore(Path root) implements ArchiveStore {
-    private static final String UNFINISHED = ".unfinished";
+    static final String UNFINISHED = ".unfinished";
 
     @Override
     public void put(String name, byte[] contents) {
@@ -64,24 +66,49 @@ public record FolderStore(Path root) implements ArchiveStore {
         }
     }
 
+    /** A directory can only be read whole, so a page ends with the first chain that has any names. */
     @Override
-    public List<String> list(String folder) {
+    public Page page(String folder, String after) {
+        List<String> names = new ArrayList<>();
+        for (String name : entriesOf(folder, after)) {
+            if (!isChain(name)) {
+                names.add(name);
+            } else if (names.addAll(entriesOf(name, after))) {
+                return new Page(names, false);
+            }
+        }
+        return new Page(names, true);
+    }
+
+    private boolean isChain(String name) {
+        return Path.of(name).getNameCount() == 2 && Files.isDirectory(root.resolve(name));
+    }
+
+    /** Those that sort after a text, or may hold some that do. */
+    private List<String> entriesOf(String folder, String after) {
         List<String> names = new ArrayList<>();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve(folder))) {
             for (Path file : files) {
                 String name = folder + "/" + file.getFileName();
-                names.addAll(Files.isDirectory(file) ? list(name) : List.of(name));
+                if (name.compareTo(after) > 0 || after.startsWith(name + "/")) {
+                    names.add(name);
+                }
             }
         } catch (NoSuchFileException _) {
             // Nothing is under that name yet, or any more.
-        } catch (IOException e) {
+        } catch (IOException | DirectoryIteratorException e) {
             throw new BackupException("cannot list " + root.resolve(folder), e);
         }
+        Collections.sort(names);
         return names;
     }
 
     @Override
-    public void delete(String name) {
+    public void delete(List<String> names) {
+        names.forEach(this::delete);
+    }
+
+    private void delete(String name) {
         Path file = root.resolve(name);
         try {
             Files.deleteIfExists(file);

@@ -170,8 +170,8 @@ final class LogCopy {
                     queue.followUp(tail.read(lines, 0), this::take);
                     return;
                 }
-            } else if (reply instanceof AdminReply.Refused(String reason)) {
-                refusal = tail.describe(reason);
+            } else if (reply.equals(LogRequests.GONE)) {
+                refusal = tail.describe(reply.reason());
             }
             if (++tries == MOST_ROUNDS * tail.replicas()) {
                 hasGap = refusal != null;

@@ -9,6 +9,9 @@ import java.util.List;
 public final class LogRequests {
     public static final AdminReply NO_REPLICA = new AdminReply.Unavailable("it has no replica that is running");
 
+    static final AdminReply GONE =
+            new AdminReply.Refused("its log no longer has the place that the archive has come to");
+
     private static final AdminReply BEHIND = new AdminReply.Unavailable("its replica is behind");
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -29,7 +32,7 @@ public final class LogRequests {
         }
         return tail.read(request.after(), PAGE_BYTES)
                 .<AdminReply>map(AdminReply.Logged::new)
-                .orElse(new AdminReply.Refused("its log no longer has the place that the archive has come to"));
+                .orElse(GONE);
     }
 
     public static AdminReply answer(AdminRequest.FindMark request, LogTail tail) {

@@ -90,7 +90,7 @@ public final class Unpacking {
         Path scratch = folder.resolve("unpacking");
         try {
             Unpacking unpacking = new Unpacking(store, opener, cut, scratch);
-            Backup.write(folder, unpacking.object.manifest(), backup -> {
+            Backup.write(folder, unpacking.object.manifest().at(cut.time()), backup -> {
                 try {
                     Io.run(scratch, "create", () -> PrivateFiles.createFolder(scratch));
                     unpacking.writeTo(backup);

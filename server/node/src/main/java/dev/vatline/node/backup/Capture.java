@@ -37,7 +37,7 @@ public final class Capture {
     private static final AdminReply DONE = new AdminReply.Done();
 
     /** A backup that has been silent this long gives way to a new one. */
-    static final long YIELD_NANOS = 3 * Source.KEEP_NANOS;
+    static final long YIELD_NANOS = 3 * Claim.RENEWAL_NANOS;
 
     static final long ABANDON_NANOS = 60_000_000_000L;
 
@@ -104,13 +104,16 @@ public final class Capture {
         }
     }
 
-    /** Takes a step of a backup. A search for cycles gives way to one at once, and a bare cut to one with rows. */
+    /**
+     * Takes a step of a backup. A search for cycles gives way to one at once, and a bare cut to one with rows. A {@link Salvage},
+     * which alone begins with {@code PREPARE}, waits for no copy. That one's reader goes on at the followers.
+     */
     public void take(AdminRequest.Copy request, KernelDriver driver, Consumer<AdminReply> reply) {
         boolean keepsRows = isStart(request.step()) && request.step() != Step.PREPARE_MARKING;
         if ((isStart(request.step()) && isSearch) || (keepsRows && isBare)) {
             end();
         }
-        if (keepsRows && cuts.isScanned()) {
+        if ((keepsRows && cuts.isScanned()) || request.step() == Step.PREPARE) {
             cuts.end();
         }
         step(request, driver, reply);

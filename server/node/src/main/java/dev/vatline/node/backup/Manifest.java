@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * What a backup says of itself. It is written last, so a folder that has it is complete.
  *
- * @param started all that had committed by then is in the backup
+ * @param started all that had committed by then is in the backup. An archive's cut has the time of its name, which is its end.
  * @param kernels by number
  * @param rowFormat the cluster's version, so any release that could serve the cluster can restore it
  * @param auditLog the keepers' part of it, from cluster version 5 on, unless 0.4.0's command made the backup. It is here since every keeper must be restored with the same rows.
@@ -38,6 +38,10 @@ public record Manifest(
 
     public Manifest(long id, Instant started, ClusterMetadata metadata, List<KernelFile> kernels) {
         this(id, started, metadata, kernels, metadata.clusterVersion(), List.of());
+    }
+
+    public Manifest at(Instant time) {
+        return new Manifest(id, time, metadata, kernels, rowFormat, auditLog);
     }
 
     boolean needsMigration() {

@@ -89,10 +89,11 @@ public final class Snapshot {
      *
      * @param lines are left open
      */
-    public static ClusterMetadata mark(AdminClient admin, AdminLines lines, Waiter waiter, long id) {
+    public static ClusterMetadata mark(
+            AdminClient admin, AdminLines lines, Waiter waiter, AdminReply.Reports reports, long id) {
         Snapshot snapshot = new Snapshot(admin, lines, waiter, id, Step.PREPARE_MARKING);
         try {
-            snapshot.findLeaders(status(admin, waiter));
+            snapshot.findLeaders(reports);
             return snapshot.cut();
         } finally {
             snapshot.sources.forEach(Source::end);
@@ -111,8 +112,9 @@ public final class Snapshot {
     private <T> T take(AdminReply.Reports reports, BiFunction<Long, ClusterMetadata, Reader<T>> readers) {
         try {
             findLeaders(reports);
+            Claim claim = new Claim(lines, sources);
             try (Reader<T> reader = readers.apply(id, cut())) {
-                return copy(sources, waiter, reader);
+                return copy(sources, claim, waiter, reader);
             }
         } finally {
             sources.forEach(Source::end);
@@ -144,27 +146,34 @@ public final class Snapshot {
             }
             sources.add(
                     preparation == Step.PREPARE_MARKING
-                            ? new Source(lines, id, seat.kernel(), reports.map().node(lead.node()))
+                            ? new Source(
+                                    lines,
+                                    id,
+                                    seat.kernel(),
+                                    List.of(reports.map().node(lead.node())))
                             : new Source(lines, id, seat.kernel(), lead.node(), reports));
         }
     }
 
     /** Reads sources that are ready to be read. */
-    static <T> T copy(List<Source> sources, Waiter waiter, Reader<T> reader) {
+    static <T> T copy(List<Source> sources, Claim claim, Waiter waiter, Reader<T> reader) {
         QuestionQueue queue = new QuestionQueue(waiter::await, KERNELS_AT_ONCE);
-        sources.forEach(source -> queue.add(source::askForPart, reply -> read(source, reply, waiter, queue, reader)));
+        sources.forEach(
+                source -> queue.add(source::askForPart, reply -> read(source, reply, claim, waiter, queue, reader)));
         queue.run();
         return reader.finish();
     }
 
     /** Each kernel's next part is on its way while the last is read. */
-    private static void read(Source source, AdminReply reply, Waiter waiter, QuestionQueue queue, Reader<?> reader) {
+    private static void read(
+            Source source, AdminReply reply, Claim claim, Waiter waiter, QuestionQueue queue, Reader<?> reader) {
         AdminReply.Part part = source.takePart(reply, waiter);
+        claim.noteProgress();
         if (part.rows().isEmpty()) {
             reader.finish(source.kernel);
             source.end();
         } else {
-            queue.followUp(source.askForPart(), next -> read(source, next, waiter, queue, reader));
+            queue.followUp(source.askForPart(), next -> read(source, next, claim, waiter, queue, reader));
             reader.add(source.kernel, part);
         }
     }

@@ -12,14 +12,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The replicas that one kernel is copied from: its leader at the cut, and after a failure any that has the cut. They are
  * dialled directly, so that rows do not queue before calls on the nodes' links.
  */
 final class Source {
-    static final long KEEP_NANOS = 2_000_000_000L;
-
     /** A replica that lags or is restarting needs a moment to come to the cut. */
     private static final long PAUSE_NANOS = 1_000_000_000L;
 
@@ -30,31 +29,38 @@ final class Source {
     private final AdminLines lines;
     private final long backup;
 
+    private final List<ClusterMap.Member> everyone;
+
     /** The first is being read. */
-    private final List<ClusterMap.Member> holders = new ArrayList<>();
+    private final List<ClusterMap.Member> holders;
 
     private long rowsRead;
     private volatile boolean hasEnded;
 
-    /** For a cut whose rows are not read. */
-    Source(AdminLines lines, long backup, int kernel, ClusterMap.Member leader) {
+    /** @param holders the leader comes first. A cut whose rows are not read needs no other. */
+    Source(AdminLines lines, long backup, int kernel, List<ClusterMap.Member> holders) {
         this.lines = lines;
         this.kernel = kernel;
         this.backup = backup;
-        holders.add(leader);
+        this.holders = new ArrayList<>(holders);
+        everyone = List.copyOf(holders);
     }
 
     Source(AdminLines lines, long backup, int kernel, int leader, AdminReply.Reports reports) {
-        this(lines, backup, kernel, reports.map().node(leader));
-        ClusterMap map = reports.map();
-        map.kernels().get(kernel).holders().stream()
-                .filter(node -> node != leader)
-                .distinct()
-                .forEach(node -> holders.add(map.node(node)));
-        for (ClusterMap.Member holder : holders) {
-            // This opens the line, without which a quick backup could not say that it has ended.
-            var _ = lines.ask(holder.address(), request(Step.KEEP));
-            lines.repeat(holder.address(), request(Step.KEEP), KEEP_NANOS, () -> !hasEnded);
+        this(
+                lines,
+                backup,
+                kernel,
+                Stream.concat(Stream.of(leader), reports.map().kernels().get(kernel).holders().stream())
+                        .distinct()
+                        .map(reports.map()::node)
+                        .toList());
+    }
+
+    /** Any thread may call this. */
+    void keep() {
+        if (!hasEnded) {
+            tell(Step.KEEP);
         }
     }
 
@@ -96,9 +102,13 @@ final class Source {
     void end() {
         if (!hasEnded) {
             hasEnded = true;
-            for (ClusterMap.Member holder : holders) {
-                var _ = lines.ask(holder.address(), request(Step.END));
-            }
+            tell(Step.END);
+        }
+    }
+
+    private void tell(Step step) {
+        for (ClusterMap.Member holder : everyone) {
+            var _ = lines.ask(holder.address(), request(step));
         }
     }
 

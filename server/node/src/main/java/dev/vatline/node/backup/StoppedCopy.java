@@ -36,7 +36,11 @@ public final class StoppedCopy {
             AdminReply.Reports reports = Snapshot.status(admin, waiter);
             ClusterMetadata metadata = Snapshot.metadata(admin, waiter);
             Source source = new Source(lines, id, kernel, leaderOf(kernel, reports), reports);
-            return copy(source, waiter, new Backup(id, metadata, List.of(), folder, now, (_, _, _) -> {}));
+            return copy(
+                    source,
+                    new Claim(lines, List.of(source)),
+                    waiter,
+                    new Backup(id, metadata, List.of(), folder, now, (_, _, _) -> {}));
         } catch (BackupException | UncheckedIOException e) {
             folder.discard();
             throw new BackupException("no copy was made: " + e.getMessage());
@@ -56,10 +60,10 @@ public final class StoppedCopy {
                         "kernel " + kernel + " has no leader that has lost history; see `vatline status`"));
     }
 
-    private static Manifest copy(Source source, Waiter waiter, Backup writer) {
+    private static Manifest copy(Source source, Claim claim, Waiter waiter, Backup writer) {
         try {
             source.expect(waiter.await(source.ask(Step.OPEN_STOPPED)), AdminReply.Done.class);
-            return Snapshot.copy(List.of(source), waiter, writer);
+            return Snapshot.copy(List.of(source), claim, waiter, writer);
         } finally {
             source.end();
         }

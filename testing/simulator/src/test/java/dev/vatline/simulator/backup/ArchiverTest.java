@@ -177,6 +177,29 @@ class ArchiverTest {
     }
 
     @Test
+    void cutsGoOnWhenAllTheNodesThatTheArchiverWasGivenHaveDied() {
+        World spread = World.plan().nodesPerRegion(1).spreadReplicas().start();
+        SimulatedArchive saved = new SimulatedArchive(spread);
+        Archiver follower = saved.archiver(spread.operator("east"), EVERY_SECOND);
+        saved.follow(follower, SECOND);
+
+        spread.nodesIn("east").forEach(SimulatedNode::crash);
+        saved.follow(follower, Duration.ofSeconds(20));
+
+        assertThat(saved.cuts().getLast().time()).isAfter(spread.now().minusSeconds(10));
+    }
+
+    @Test
+    void aStoreThatDoesNotListWhatItHasGetsNoCut() {
+        archive.hideFromListings();
+
+        archive.follow(archiver, Duration.ofSeconds(3));
+
+        assertThat(archive.storedCuts()).isZero();
+        assertThat(archive.failures).isNotEmpty().allMatch(failure -> failure.contains("does not list it"));
+    }
+
+    @Test
     void aKernelThatIsRetiredLeavesNoGap() {
         new Market(world);
         archive.follow(archiver, SECOND);

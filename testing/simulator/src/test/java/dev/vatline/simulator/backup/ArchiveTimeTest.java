@@ -1,0 +1,107 @@
+package dev.vatline.simulator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.ArchiveReport;
+import dev.vatline.node.archive.ArchiveNames.Cut;
+import dev.vatline.node.archive.Archiver;
+import dev.vatline.node.archive.Unpacking;
+import dev.vatline.simulator.SimulatedArchive;
+import dev.vatline.simulator.World;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No machine's clock names, orders, ages or deletes a cut. An archiver is given no date at all. */
+class ArchiveTimeTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration MONTH = Duration.ofDays(30);
+    private static final Archiver.Schedule KEEPS_A_WEEK =
+            new Archiver.Schedule(SECOND, Duration.ofSeconds(10), Duration.ofDays(7), 16 << 10);
+
+    private final World world = World.plan().regions("east").start();
+    private final AdminClient operator = world.operator("east");
+    private final SimulatedArchive archive = new SimulatedArchive(world);
+    private final Archiver archiver = archive.archiver(operator, KEEPS_A_WEEK);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void nodesWhoseClocksAreWrongMoveNoCut() {
+        Instant begun = world.now();
+        world.node("east-0").setClockError(MONTH);
+        archive.follow(archiver, Duration.ofSeconds(5));
+
+        assertThat(archive.cuts())
+                .hasSizeGreaterThan(3)
+                .allSatisfy(cut ->
+                        assertThat(cut.time()).isBetween(begun, world.now().plus(SECOND)));
+    }
+
+    @Test
+    void aLeapOfAllTheClocksDeletesNoCut() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        List<Cut> before = archive.cuts();
+
+        setClocks(MONTH);
+
+        assertThat(archive.cuts().getLast().time()).isAfter(world.now().plus(MONTH.minusDays(1)));
+        assertThat(archive.cuts()).containsAll(before);
+        assertThat(archive.unpack(before.getFirst(), folder).allKernels()).hasSize(3);
+    }
+
+    @Test
+    void theLatestCutIsTheLastOneMadeThoughTheClocksWereSetBack() {
+        setClocks(Duration.ofHours(1));
+        archiver.close();
+        world.nodes().forEach(node -> node.setClockError(Duration.ZERO));
+        world.run(Duration.ofSeconds(30));
+        List<Cut> before = archive.cuts();
+
+        try (Archiver next = archive.archiver(operator, KEEPS_A_WEEK)) {
+            archive.follow(next, Duration.ofSeconds(3));
+        }
+
+        assertThat(archive.cuts()).startsWith(before.toArray(Cut[]::new)).hasSizeGreaterThan(before.size());
+        assertThat(reports()).allMatch(report -> report.ageMillis() > 0 && report.ageMillis() < 3_000);
+    }
+
+    @Test
+    void aNodeWhoseClockIsBehindHidesNoGap() {
+        archive.follow(archiver, SECOND);
+        world.node("east-0").setClockError(Duration.ofMinutes(-4));
+        world.skip(Duration.ofMinutes(6));
+        world.settle();
+
+        assertThat(reports()).hasSize(3).allMatch(report -> report.ageMillis() > ArchiveReport.GAP.toMillis());
+    }
+
+    @Test
+    void theTimeOfAnUnpackedCutSelectsThatCut() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        Cut last = archive.cuts().getLast();
+
+        Instant printed = archive.unpack(last, folder).manifest().started();
+
+        assertThat(Unpacking.lastCut(archive, printed)).isEqualTo(last);
+    }
+
+    /** Returns once the cluster has followed them, and the archive has been pruned by that time. */
+    private void setClocks(Duration error) {
+        world.nodes().forEach(node -> node.setClockError(error));
+        archive.follow(archiver, Duration.ofSeconds(30));
+    }
+
+    private List<ArchiveReport> reports() {
+        return world.await(operator.ask(new AdminRequest.Status())).expect(AdminReply.Reports.class).nodes().stream()
+                .flatMap(node -> node.archive().stream())
+                .toList();
+    }
+}
