@@ -210,23 +210,19 @@ class ExportTest {
         Client client = world.client("east");
         List<Purse> purses = open(world, client);
         keepPaying(world, purses);
-        keepMoving(world, client);
+        for (int mover = 0; mover < 3; mover++) {
+            keepMoving(world, client);
+        }
         List<Long> moving = new ArrayList<>();
         for (int cut = 0; cut < 10; cut++) {
             world.run(Duration.ofMillis(world.random().nextInt(200)));
             Path file = folder.resolve(cut + ".db");
-            try {
-                export(backUp(world, "backup-" + cut), file);
-            } catch (BackupException refused) {
-                assertThat(refused).hasMessageContaining("between two kernels");
-                assertThat(file).doesNotExist();
-                continue;
-            }
+            export(backUp(world, "backup-" + cut), file);
             moving.add(Long.parseLong(ask(file, MOVING)));
             assertThat(Long.parseLong(ask(file, SAVED)) + moving.getLast()).isEqualTo(PURSES * 1_000_000L);
             assertThat(ask(file, "SELECT count(*) FROM vats")).isEqualTo("" + PURSES);
         }
-        assertThat(moving).hasSizeGreaterThan(4).anyMatch(cents -> cents > 0);
+        assertThat(moving).hasSize(10).anyMatch(cents -> cents > 0);
     }
 
     @Test
@@ -435,7 +431,7 @@ class ExportTest {
                 "purse " + world.random().nextInt(PURSES),
                 world.random().nextInt(world.kernelIds().size()),
                 Move.Authority.FORCED);
-        var _ = client.future(client.frontDesk().move(move)).thenRun(() -> keepMoving(world, client));
+        var _ = client.future(client.frontDesk().move(move)).whenComplete((_, _) -> keepMoving(world, client));
     }
 
     private Path backUp(World world, String name) {

@@ -109,13 +109,14 @@ class RationingTest {
         assertThat(script.kernel(1).parkedTurns()).hasSize(1);
 
         List<CutReader.Stage> stages = new ArrayList<>();
-        var _ = new CutReader(new CutReader.Listener() {
-                    @Override
-                    public void call(CutReader.Stage stage, Call call) {
-                        stages.add(stage);
-                    }
-                })
-                .start(1, rows);
+        var reader = new CutReader(new CutReader.Listener() {
+            @Override
+            public void call(CutReader.Stage stage, Call call) {
+                stages.add(stage);
+            }
+        });
+        reader.survey(1, rows);
+        var _ = reader.start(1, rows);
 
         assertThat(stages).filteredOn(CutReader.Stage.PARKED::equals).hasSize(2);
         assertThat(stages).filteredOn(CutReader.Stage.INBOX::equals).hasSize(WORKERS - sends);

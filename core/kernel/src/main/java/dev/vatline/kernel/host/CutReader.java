@@ -14,7 +14,6 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.HandOuts;
-import dev.vatline.kernel.vat.MoveOut;
 import dev.vatline.kernel.vat.Parking;
 import dev.vatline.kernel.vat.Vat;
 import dev.vatline.wire.Act;
@@ -28,10 +27,15 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Finds what programs have saved and sent in a consistent cut, each thing exactly once. It changes nothing. */
+/**
+ * Finds what programs have saved and sent in a consistent cut, each thing exactly once. It changes nothing.
+ *
+ * <p>A vat that is moving is read where its own row is, once the rows on the links have been added to their targets. What waits for
+ * it may be at either end, or between them. So every kernel is {@linkplain #survey surveyed} before any is read.
+ */
 public final class CutReader {
     /** Where a call is. Only a client can have started on one. */
     public enum Stage {
@@ -80,23 +84,51 @@ public final class CutReader {
             Space.CROWDED_ALARMS,
             Space.LINED_TIMERS);
 
+    /** The spaces that say what is ready or parked. */
+    private static final Set<Space> QUEUES =
+            EnumSet.of(Space.STALLS, Space.NOTICES, Space.PACED_CONTINUATIONS, Space.STALLED_STEPS);
+
     private final Listener listener;
     private final LinkSurvey links = new LinkSurvey();
-    private boolean isWhole = true;
+    private final Set<Long> parked = new HashSet<>();
+
+    /** Where each saved message that is ready to run waits. A kept call is there only once it has been retried. */
+    private final Map<Long, Supplier<Stage>> ready = new HashMap<>();
+
+    private @Nullable RowsInTransit inTransit;
 
     public CutReader(Listener listener) {
         this.listener = listener;
     }
 
-    /** Whether {@link #start} needs a row. */
+    /** Whether {@link #survey} and {@link #start} need a row. */
     public static boolean needsAtStart(byte[] key) {
         return key[0] != (byte) 0xFF && !LARGE.contains(Space.of(key));
     }
 
-    /** Starts on a kernel, with the rows that it {@linkplain #needsAtStart needs}. The result takes all its rows, in order. */
-    public Consumer<Rows.Row> start(int kernel, Rows rows) {
+    /** Looks at a kernel's links and queues, in the rows that it {@linkplain #needsAtStart needs}. */
+    public void survey(int kernel, Rows rows) {
         links.read(kernel, rows);
-        Space.LEAVING_VATS.forEach(rows, (_, in) -> isWhole &= MoveOut.read(in).phase != MoveOut.Phase.STOPPED);
+        QUEUES.forEach(space -> space.forEach(rows, (key, in) -> noteQueued(space, key, in)));
+    }
+
+    /** Gives an action a kernel's rows, in order, with those that moves have sent to it. It comes after all the surveys. */
+    public void withArrivals(int kernel, Consumer<Consumer<Rows.Row>> stored, Consumer<Rows.Row> action) {
+        if (inTransit == null) {
+            inTransit = new RowsInTransit(links.underWay());
+            inTransit
+                    .all()
+                    .filter(row -> QUEUES.contains(Space.of(row.key())))
+                    .forEach(row -> noteQueued(Space.of(row.key()), Key.of(row.key()), new Decoder(row.value())));
+        }
+        inTransit.mergeWith(kernel, stored, action);
+    }
+
+    /**
+     * Starts on a kernel, with the rows that it {@linkplain #needsAtStart needs}. The result takes all its rows, in order. Both
+     * include its {@linkplain #withArrivals arrivals}.
+     */
+    public Consumer<Rows.Row> start(int kernel, Rows rows) {
         Space.HELD.forEach(rows, (_, in) -> frame(Stage.PROMISE, Frame.read(in)));
         Space.INBOXES.forEach(rows, (_, in) -> {
             if (Mail.read(in) instanceof Mail.Delivery(Call call)) {
@@ -104,30 +136,48 @@ public final class CutReader {
             }
         });
         Space.PACED_CALLS.forEach(rows, (_, in) -> listener.call(Stage.PACED, Call.readFields(in)));
-        Set<Long> parked = new HashSet<>();
-        Space.STALLS.forEach(rows, (key, in) -> {
-            if (Parking.Stall.read(in).parked != Names.NONE) {
-                parked.add(key.minor());
-            }
-        });
-        // An object also stalls while it waits to send near the cap, or for a large turn to be written.
-        LongFunction<Stage> stageOfStall = owner -> parked.contains(owner) ? Stage.PARKED : Stage.INBOX;
-        Space.STALLED_CALLS.forEach(
-                rows, (key, in) -> listener.call(stageOfStall.apply(key.major()), Call.readFields(in)));
+        Space.STALLED_CALLS.forEach(rows, (key, in) -> listener.call(stageOfStall(key.major()), Call.readFields(in)));
         Space.OPEN_CALLS.forEach(rows, (_, in) -> listener.call(Stage.CLIENT, Call.readFields(in)));
-        return new SavedRows(kernel, rows, stageOfStall)::read;
+        return new SavedRows(kernel, rows)::read;
     }
 
-    /**
-     * Reports the calls between kernels. Returns false if a moving vat had stopped in one kernel and not started in the
-     * next. Nothing that was reported may then be used.
-     */
-    public boolean finish() {
+    /** Reports the calls between kernels. */
+    public void finish() {
         for (Envelope envelope : links.underWay().toList()) {
-            isWhole &= !(envelope.frame() instanceof MoveFrame.Cut);
-            frame(Stage.LINK, envelope.frame());
+            if (envelope.frame() instanceof MoveFrame.Queued(byte[] key, Call call)) {
+                handedOver(key, call);
+            } else {
+                frame(Stage.LINK, envelope.frame());
+            }
         }
-        return isWhole;
+    }
+
+    /** A kept call goes this way too, but is read from its own row. */
+    private void handedOver(byte[] key, Call call) {
+        switch (Space.of(key)) {
+            case INBOXES -> listener.call(Stage.INBOX, call);
+            case PACED_CALLS -> listener.call(Stage.PACED, call);
+            case STALLED_CALLS -> listener.call(stageOfStall(Key.of(key).major()), call);
+            default -> {}
+        }
+    }
+
+    private void noteQueued(Space space, Key key, Decoder in) {
+        switch (space) {
+            case NOTICES -> ready.put(in.name(), () -> Stage.INBOX);
+            case PACED_CONTINUATIONS -> ready.put(in.name(), () -> Stage.PACED);
+            case STALLED_STEPS -> ready.put(Parking.StalledStep.read(in).id(), () -> stageOfStall(key.major()));
+            default -> {
+                if (Parking.Stall.read(in).parked != Names.NONE) {
+                    parked.add(key.minor());
+                }
+            }
+        }
+    }
+
+    /** An object also stalls while it waits to send near the cap, or for a large turn to be written. */
+    private Stage stageOfStall(long owner) {
+        return parked.contains(owner) ? Stage.PARKED : Stage.INBOX;
     }
 
     private void frame(Stage stage, Frame frame) {
@@ -143,10 +193,7 @@ public final class CutReader {
         private final Set<Long> sessions = new HashSet<>();
         private final Map<Long, Long> vatOfObject = new HashMap<>();
 
-        /** Where each saved message that is ready to run waits. A kept call is there only once it has been retried. */
-        private final Map<Long, Stage> ready = new HashMap<>();
-
-        SavedRows(int kernel, Rows rows, LongFunction<Stage> stageOfStall) {
+        SavedRows(int kernel, Rows rows) {
             this.rows = rows;
             Space.VATS.forEach(rows, (_, in) -> {
                 Vat vat = Vat.read(in);
@@ -157,10 +204,6 @@ public final class CutReader {
                     sessions.add(vat.id);
                 }
             });
-            Space.NOTICES.forEach(rows, (_, in) -> ready.put(in.name(), Stage.INBOX));
-            Space.PACED_CONTINUATIONS.forEach(rows, (_, in) -> ready.put(in.name(), Stage.PACED));
-            Space.STALLED_STEPS.forEach(
-                    rows, (key, in) -> ready.put(Parking.StalledStep.read(in).id(), stageOfStall.apply(key.major())));
         }
 
         void read(Rows.Row row) {
@@ -191,7 +234,9 @@ public final class CutReader {
         }
 
         private void step(Key key, Continuation step) {
-            Stage stage = step.isCall ? ready.get(key.minor()) : null;
+            Stage stage = step.isCall && ready.containsKey(key.minor())
+                    ? ready.get(key.minor()).get()
+                    : null;
             if (stage != null && (vats.contains(key.major()) || sessions.contains(key.major()))) {
                 listener.call(stage, step.asCall());
             }

@@ -23,6 +23,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -152,6 +153,16 @@ public record Restore(Path folder, Manifest manifest) {
     /** Tells of all that programs had saved and sent. None of it can be trusted until this has returned. */
     public void list(CutReader.Listener listener) {
         CutReader reader = new CutReader(listener);
+        forEachKernel((kernel, rows) -> reader.survey(kernel, neededAtStart(rows)));
+        forEachKernel((kernel, stored) -> {
+            Consumer<Consumer<Row>> rows = action -> reader.withArrivals(kernel, stored, action);
+            rows.accept(reader.start(kernel, neededAtStart(rows)));
+        });
+        reader.finish();
+    }
+
+    /** @param use gets each kernel, and a source that gives all of its rows to an action, in order */
+    private void forEachKernel(BiConsumer<Integer, Consumer<Consumer<Row>>> use) {
         boolean isCut = !isStoppedCopy(folder);
         for (int kernel : allKernels()) {
             if (!isCut && manifest.kernels().get(kernel).equals(KernelFile.NONE)) {
@@ -161,27 +172,22 @@ public record Restore(Path folder, Manifest manifest) {
             if (manifest.needsMigration() || !isCut) {
                 withOldKernel(kernel, _ -> {}, old -> {
                     old.migrate();
-                    list(reader, kernel, old::forEach);
+                    use.accept(kernel, old::forEach);
                 });
             } else {
-                list(reader, kernel, action -> read(kernel, action, _ -> {}));
+                use.accept(kernel, action -> read(kernel, action, _ -> {}));
             }
-        }
-        if (!reader.finish() && isCut) {
-            throw new BackupException("a vat was between two kernels at this backup's cut. The backup can be restored,"
-                    + " but not exported: take another");
         }
     }
 
-    /** @param rows gives all of the kernel's rows to an action, in order */
-    private static void list(CutReader reader, int kernel, Consumer<Consumer<Row>> rows) {
-        Rows first = new OfflineRows(null);
+    private static Rows neededAtStart(Consumer<Consumer<Row>> rows) {
+        Rows needed = new OfflineRows(null);
         rows.accept(row -> {
             if (CutReader.needsAtStart(row.key())) {
-                first.put(row.key(), row.value());
+                needed.put(row.key(), row.value());
             }
         });
-        rows.accept(reader.start(kernel, first));
+        return needed;
     }
 
     private void withOldKernel(int kernel, LongConsumer bytesRead, Consumer<OldBackupKernel> use) {
