@@ -27,7 +27,7 @@ public final class RollbackCommand extends Connected {
     @Option(
             names = "--park",
             description = "Go back even if that version lacks part of a saved record. A turn that meets one is parked"
-                    + " until a version that knows it runs again.")
+                    + " until a version that knows it runs again. The command first says what may be parked or fail.")
     private boolean parks;
 
     @Override

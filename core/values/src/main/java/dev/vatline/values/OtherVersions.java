@@ -50,6 +50,11 @@ public record OtherVersions(
                 : !removed.contains(component.name());
     }
 
+    /** Whether a later version has a component that a record's class lacks, and would read the same record without it. */
+    boolean isNeedless(Class<?> record, Unknown component) {
+        return added.contains(key(record, component.name())) && !isWanted(record, component);
+    }
+
     boolean isRemoved(Class<?> record, Unknown component) {
         return removed.contains(component.name()) && !added.contains(key(record, component.name()));
     }

@@ -111,7 +111,7 @@ public final class RemoteMethod {
         if (in.isSaved()) {
             in.refuseWanted();
         } else {
-            in.onUnknown(UnknownComponents.REFUSE);
+            in.refuseUnknownArguments();
         }
         boolean more = in.nextItem();
         for (int i = 0; i < arguments.length; i++) {

@@ -105,6 +105,22 @@ public final class ValueReader {
         });
     }
 
+    /** From now on, refuses unknown components unless a later version has them, and they hold nothing. */
+    void refuseUnknownArguments() {
+        OtherVersions others = kept == null ? OtherVersions.NONE : kept.others();
+        onUnknown(
+                others.added().isEmpty()
+                        ? UnknownComponents.REFUSE
+                        : (record, components) -> {
+                            List<Unknown> needed = components.stream()
+                                    .filter(each -> !others.isNeedless(record.getClass(), each))
+                                    .toList();
+                            if (!needed.isEmpty()) {
+                                UnknownComponents.REFUSE.found(record, needed);
+                            }
+                        });
+    }
+
     List<Unknown> stillWanted(Class<?> record, List<Unknown> components) {
         return kept == null ? components : kept.stillWanted(record, components);
     }

@@ -11,6 +11,7 @@ import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.ComponentHistory;
+import dev.vatline.runtime.program.LaterCalls;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
@@ -57,7 +58,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     private static final Set<String> LOOKUPS = Set.of("lookup", "lookupUnordered", "service", "find", "findHere");
 
     /** A program as this kernel has it, with those of its jars that have been needed, by digest. */
-    private record Installed(Installation installation, Trials trials, Map<String, Version> versions) {}
+    private record Installed(
+            Installation installation,
+            Trials trials,
+            Map<String, Version> versions,
+            Map<String, LaterCalls> laterCalls) {}
 
     private record Version(LoadedProgram jar, OtherVersions others) {}
 
@@ -324,12 +329,16 @@ public final class KernelPrograms implements Programs, Surroundings {
         Installed program = installed(delivery);
         Installation installation = program.installation();
         Trials trials = program.trials();
-        if (isBehind(installation, trials, delivery)) {
-            return runner(delivery, program, delivery.earlierVersion()).run(directories);
-        }
-        TurnRunner first = runner(delivery, program, trials.digestNow(delivery.vatName(), installation.current()));
+        boolean isBehind = isBehind(installation, trials, delivery);
+        String digest =
+                isBehind ? delivery.earlierVersion() : trials.digestNow(delivery.vatName(), installation.current());
+        TurnRunner first = runner(delivery, program, digest);
         Turn turn = first.run(directories);
+        if (first.progress() == TurnRunner.Progress.CALL_UNREADABLE) {
+            turn = unread(turn, delivery, program, digest);
+        }
         if (first.progress() == TurnRunner.Progress.STARTED
+                || isBehind
                 || installation.staged().isEmpty()) {
             return turn;
         }
@@ -341,6 +350,25 @@ public final class KernelPrograms implements Programs, Surroundings {
                 trials.digestNext(delivery.vatName(), installation.staged().get()));
         Turn attempt = next.run(directories);
         return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
+    }
+
+    /** After a rollback, a call that a later version's vat may have sent waits for that version. */
+    private Turn unread(Turn turn, Delivery call, Installed program, String digest) {
+        if (program.installation().doubtful().isEmpty()
+                || call.isContinuation()
+                || !(turn.outcome() instanceof Outcome.Failure why)
+                || why.certainty() != Outcome.Certainty.NOT_RUN) {
+            return turn;
+        }
+        LaterCalls later = program.laterCalls()
+                .computeIfAbsent(
+                        digest,
+                        _ -> findHostRow("histories", programOf(call), call) instanceof Schema history
+                                ? LaterCalls.of(history, jar(digest, call), load(program.installation(), digest, call))
+                                : LaterCalls.NONE);
+        return later.includes(SavedState.className(Objects.requireNonNull(call.state())), call.message())
+                ? Turn.parked(why)
+                : turn;
     }
 
     /** Whether a vat has come from a kernel that has switched, as this one is about to. */
@@ -373,7 +401,10 @@ public final class KernelPrograms implements Programs, Surroundings {
             Installation installation = installation(delivery);
             Version current = version(installation, installation.current(), delivery);
             program = new Installed(
-                    installation, trials(delivery), new HashMap<>(Map.of(installation.current(), current)));
+                    installation,
+                    trials(delivery),
+                    new HashMap<>(Map.of(installation.current(), current)),
+                    new HashMap<>());
             installed.put(programOf(delivery), program);
         }
         if (program.installation().staged().isEmpty()) {

@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.program.ComponentHistory;
 import dev.vatline.runtime.program.Conduct;
 import dev.vatline.runtime.program.ConductCheck;
+import dev.vatline.runtime.program.Creations;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.LoadedProgram;
@@ -100,8 +101,6 @@ record Registry(
     private static final Duration CLOCKS_APART = Duration.ofSeconds(1);
 
     private static final int MOST_PROGRAMS_LISTED = 10_000;
-    private static final int MOST_PATHS_SHOWN = 20;
-    private static final String ONCE_RAISED = ", once the cluster is at version " + Versions.V6;
 
     @Override
     public Promise<ProgramInfo> releaseNow(
@@ -199,6 +198,9 @@ record Registry(
             throw new Refusals.UpgradeRefused(
                     problems.stream().map(new Declarations(jar, types)::show).collect(Collectors.joining("\n")));
         }
+        if (intent != Intent.UPGRADE_WITH_REMOVALS) {
+            requireCreations(name, before, new Creations(jar, cache.get(digest, () -> jar)));
+        }
         if (saved.hasLostVersions() && !vouches.has(Vouches.Claim.HISTORY, name)) {
             throw new Refusals.UpgradeRefused(
                     "what the earlier versions of " + name + " could have saved was lost with a kernel, so"
@@ -206,6 +208,21 @@ record Registry(
                             + Vouches.Claim.HISTORY.option(name));
         }
         return Optional.of(new ComponentHistory(saved).continuedIn(upgrade.merged(), digest));
+    }
+
+    /** The newest version has answered for the orders of all before it, but the running one may still send its own. */
+    private void requireCreations(String name, Registration at, Creations next) {
+        String problems = Stream.of(at.digest(at.current()), newestDigest(name, at))
+                .distinct()
+                .flatMap(sender -> past.unreadableCreations(sender, next).stream())
+                .distinct()
+                .map(constructor -> "no constructor takes the arguments of " + constructor
+                        + ", and the creation of such a vat may be waiting: keep that constructor, or make new parameters Optional;"
+                        + " if you mean it, allow removals")
+                .collect(Collectors.joining("\n"));
+        if (!problems.isEmpty()) {
+            throw new Refusals.UpgradeRefused(problems);
+        }
     }
 
     private Trials trialsOf(String name) {
@@ -292,40 +309,10 @@ record Registry(
                     + " all the same, upgrade to its jar");
         }
         if (target != before.current()) {
-            requireSameRecords(name, target, past.stored(digest), mayPark);
+            new RollbackCheck(name, target, digest, past, hosts)
+                    .requireSafeAfter(before.digest(before.current()), mayPark);
         }
         return change(name, before, before.digests(), Goal.all(target), before.reach());
-    }
-
-    private void requireSameRecords(String name, int target, Schema earlier, boolean mayPark) {
-        if (!past.saved(name).isComplete()) {
-            throw new Refusals.UpgradeRefused("the earlier versions of " + name + " have not been read, so repeat it");
-        }
-        ComponentHistory history = new ComponentHistory(past.saved(name));
-        String advice = "Give its code the records of the newest version, and upgrade to that";
-        List<String> removed = history.removedAfter(earlier);
-        if (!removed.isEmpty()) {
-            throw new Refusals.UpgradeRefused(
-                    "version %d of %s reads what a later version has removed from saved records: %s\n%s"
-                            .formatted(target, name, listed(removed), advice));
-        }
-        List<String> lacked = history.lackedBy(earlier);
-        if (!lacked.isEmpty() && !mayPark) {
-            throw new Refusals.RollbackWouldPark(
-                    ("version %d of %s lacks what a later version saves in records, so a turn that meets any of it"
-                                    + " would be parked: %s\n%s. In an emergency, repeat this with --park%s")
-                            .formatted(target, name, listed(lacked), advice, mayParkYet() ? "" : ONCE_RAISED));
-        }
-    }
-
-    /** A node of release 0.5.0 would guess where this one parks. */
-    private boolean mayParkYet() {
-        return hosts.topology().clusterVersion() >= Versions.V6;
-    }
-
-    private static String listed(List<String> paths) {
-        return paths.stream().limit(MOST_PATHS_SHOWN).collect(Collectors.joining(", "))
-                + (paths.size() > MOST_PATHS_SHOWN ? " and " + (paths.size() - MOST_PATHS_SHOWN) + " more" : "");
     }
 
     @Override
@@ -484,6 +471,9 @@ record Registry(
         if (known != null) {
             schemas.put(name, known.inheriting(history));
             histories.put(name, history);
+            if (history.isComplete()) {
+                versions.renumberAfter(name, history.countedVersions());
+            }
         }
         return Promise.of(List.of());
     }
@@ -545,7 +535,8 @@ record Registry(
         if (at.digests().size() > 1
                 || histories.containsKey(name)
                 || past.saved(name).hasLostVersions()) {
-            sent.add(host.keepHistory(name, past.saved(name)));
+            sent.add(host.keepHistory(
+                    name, past.saved(name).counting(at.digests().size())));
         }
         // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
         Stream.concat(Stream.of(current), tried.unstaged().digests().distinct())

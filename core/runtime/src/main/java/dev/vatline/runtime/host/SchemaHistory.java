@@ -4,6 +4,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
 import dev.vatline.runtime.program.Conduct;
+import dev.vatline.runtime.program.Creations;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.RecordHistory;
@@ -71,6 +72,19 @@ record SchemaHistory(
         } catch (ProgramRefused _) {
             return Conduct.UNKNOWN;
         }
+    }
+
+    /** See {@link Creations#unreadableBy}. A version that cannot be loaded is left out. */
+    List<String> unreadableCreations(String senderDigest, Creations reader) {
+        try {
+            return creations(senderDigest).unreadableBy(reader);
+        } catch (ProgramRefused _) {
+            return List.of();
+        }
+    }
+
+    Creations creations(String digest) {
+        return new Creations(jar(digest), loaded(digest));
     }
 
     RecordHistory.Records records(String digest) {

@@ -5,11 +5,14 @@ import dev.vatline.api.Table;
 import dev.vatline.runtime.host.Registry.Registration;
 import dev.vatline.values.directory.ProgramVersion;
 import dev.vatline.values.directory.Trial;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,6 +33,9 @@ record StoredVersions(
     static final int KEPT = 10;
 
     private static final int PAGE_ROWS = 1000;
+
+    /** In place of the digest of a version that was lost with its shard. */
+    private static final String LOST_JAR = "";
 
     boolean has(String program, int version) {
         return registration(program).has(version) && !droppedOf(program).contains(version);
@@ -68,6 +74,34 @@ record StoredVersions(
             dropped.put(program, gone);
         }
         return Promise.done();
+    }
+
+    /** Numbers the versions of an inherited program after those of its lost shard, so that no number that an operator knows means another jar. */
+    void renumberAfter(String program, int lostVersions) {
+        Registration at = registration(program);
+        int shift = lostVersions - Collections.frequency(at.digests(), LOST_JAR);
+        if (shift <= 0) {
+            return;
+        }
+        IntUnaryOperator moved = version -> version == 0 ? 0 : version + shift;
+        programs.put(
+                program,
+                new Registration(
+                        Stream.concat(Collections.nCopies(shift, LOST_JAR).stream(), at.digests().stream())
+                                .toList(),
+                        moved.applyAsInt(at.current()),
+                        moved.applyAsInt(at.previous()),
+                        moved.applyAsInt(at.staged()),
+                        at.changing(),
+                        at.kernels(),
+                        at.reach()));
+        dropped.put(
+                program,
+                IntStream.concat(
+                                IntStream.rangeClosed(1, shift),
+                                droppedOf(program).stream().mapToInt(moved::applyAsInt))
+                        .boxed()
+                        .collect(Collectors.toCollection(TreeSet::new)));
     }
 
     @Override

@@ -1,18 +1,9 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.api.Blueprint;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteType;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.classfile.constantpool.InterfaceMethodRefEntry;
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.classfile.constantpool.MethodRefEntry;
-import java.lang.classfile.constantpool.PoolEntry;
-import java.lang.classfile.instruction.ConstantInstruction;
-import java.lang.constant.ConstantDescs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +19,6 @@ import java.util.function.Predicate;
  * stays inside one object may differ: its fields, tables and steps. So may a method or a class that neither's code can ask the other for.
  */
 public final class Coexistence {
-    private static final String BLUEPRINT = Blueprint.class.getName().replace('.', '/');
     private static final Set<Role> IN_VALUES = Set.of(Role.COMPONENT, Role.CASE, Role.RESULT);
 
     private final Map<String, Part> parts;
@@ -49,7 +39,7 @@ public final class Coexistence {
                 constructors.addAll(mentions.mayMakeVatOf(type.type()) ? paths : List.of());
             }
             javaNames(type).forEach((path, name) -> {
-                if (mentions.interfaceMethods.contains(name)) {
+                if (mentions.mayCall(name)) {
                     called.add(path);
                 }
             });
@@ -117,7 +107,7 @@ public final class Coexistence {
     }
 
     /** Of a class's remote methods, by their paths. */
-    private static Map<String, String> javaNames(ObjectType type) {
+    static Map<String, String> javaNames(ObjectType type) {
         Map<String, String> names = new HashMap<>();
         for (Class<?> remote : type.interfaces().values()) {
             RemoteType.of(remote, type.type())
@@ -126,56 +116,5 @@ public final class Coexistence {
                             names.put(Schema.methodPath(type.savedName(), Role.METHOD, name), method.javaName()));
         }
         return names;
-    }
-
-    /** What a version's code could use to ask another vat for something. */
-    private static final class Mentions {
-        private final Set<String> interfaceMethods = new HashSet<>();
-        private final Set<String> classLiterals = new HashSet<>();
-        private boolean makesVatsByClass;
-        private boolean makesVatsByName;
-        private boolean asksForClasses;
-
-        Mentions(Jar jar) {
-            jar.classesOfVats().values().forEach(this::add);
-        }
-
-        /** The saved names of the classes that it may make vats of. */
-        List<String> madeIn(LoadedProgram program) {
-            return program.durableTypes().stream()
-                    .filter(type -> mayMakeVatOf(type.type()))
-                    .map(ObjectType::savedName)
-                    .toList();
-        }
-
-        private void add(ClassModel model) {
-            for (PoolEntry entry : model.constantPool()) {
-                if (entry instanceof InterfaceMethodRefEntry call
-                        && !call.owner().asInternalName().startsWith("java/")) {
-                    interfaceMethods.add(call.name().stringValue());
-                } else if (entry instanceof MethodRefEntry call
-                        && call.owner().name().equalsString(BLUEPRINT)
-                        && (call.name().equalsString("of") || call.name().equalsString(ConstantDescs.INIT_NAME))) {
-                    boolean isByName = call.type().stringValue().startsWith("(" + String.class.descriptorString());
-                    makesVatsByName |= isByName;
-                    makesVatsByClass |= !isByName;
-                } else if (entry instanceof MemberRefEntry call && call.name().equalsString("getClass")) {
-                    asksForClasses = true;
-                }
-            }
-            model.methods().stream()
-                    .flatMap(method -> method.code().stream())
-                    .flatMap(code -> code.elementStream())
-                    .forEach(element -> {
-                        if (element instanceof ConstantInstruction.LoadConstantInstruction load
-                                && load.constantEntry() instanceof ClassEntry type) {
-                            classLiterals.add(type.asInternalName().replace('/', '.'));
-                        }
-                    });
-        }
-
-        boolean mayMakeVatOf(Class<?> type) {
-            return makesVatsByName || (makesVatsByClass && (asksForClasses || classLiterals.contains(type.getName())));
-        }
     }
 }

@@ -48,6 +48,18 @@ public record ComponentHistory(Schema history) {
                 && (part.role() == Role.COMPONENT || (part.role() == Role.FORM && !isOfAClass(part))));
     }
 
+    /** The saved whole numbers that a later version has made decimals. Unlike other widened values, none of those can be read back. */
+    public List<String> decimalsAfter(Schema version) {
+        return savedPaths((path, part) -> {
+            Part own = version.parts().get(path);
+            return own != null && isDecimal(part) && !isDecimal(own);
+        });
+    }
+
+    private static boolean isDecimal(Part part) {
+        return Upgrade.plain(part.type()).equals("bigdecimal");
+    }
+
     /** The saved components that a version has, and a later one removed. Their values are gone, or are no longer current. */
     public List<String> removedAfter(Schema version) {
         return savedPaths((path, _) -> isDropped(path, version.parts()));

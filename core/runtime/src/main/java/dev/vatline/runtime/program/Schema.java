@@ -25,6 +25,9 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
     /** The path of a part that stands for versions of which nothing is known. An upgrade that is accepted drops it. */
     private static final String LOST = "lost versions";
 
+    /** The path of a part whose type is how many versions a program has had. Only the copies that kernels keep need it. */
+    private static final String COUNT = "versions in all";
+
     /** As the first three releases saved it. */
     record Incomplete(NavigableMap<String, Part> parts, boolean isExact, boolean hasHistory) {}
 
@@ -173,6 +176,22 @@ public record Schema(NavigableMap<String, Part> parts, Signatures signatures, bo
         all.put(LOST, new Part(Role.CONTENT, "", LOST, Optional.empty(), Set.of()));
         // With no parts, its jar could not be loaded. That is tried again before an upgrade.
         return new Schema(all, signatures, isComplete && !parts.isEmpty());
+    }
+
+    /** This history, for whoever must go on numbering the program's versions if its shard is lost. */
+    public Schema counting(int versions) {
+        if (parts.isEmpty()) {
+            return this;
+        }
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        all.put(COUNT, new Part(Role.CONTENT, "", Integer.toString(versions), Optional.empty(), Set.of()));
+        return new Schema(all, signatures, isComplete);
+    }
+
+    /** Zero if an earlier release sent this history. */
+    public int countedVersions() {
+        Part count = parts.get(COUNT);
+        return count == null ? 0 : Integer.parseInt(count.type());
     }
 
     public boolean hasLostVersions() {

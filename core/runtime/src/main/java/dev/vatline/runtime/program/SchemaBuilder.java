@@ -123,16 +123,20 @@ final class SchemaBuilder {
                 String path = parameters.stream()
                         .map(SchemaBuilder::savedType)
                         .collect(Collectors.joining(", ", type.savedName() + "(", ")"));
-                add(path, Role.METHOD, type.savedName(), "constructor");
-                for (int i = 0; i < parameters.size(); i++) {
-                    addShape(path + " argument " + (i + 1), Role.ARGUMENT, path, parameters.get(i));
-                }
+                addConstructor(path, type, parameters);
                 paths.add(path);
             } catch (ValueException _) {
                 // It takes something that no message can hold.
             }
         }
         return paths;
+    }
+
+    void addConstructor(String path, ObjectType type, List<Shape> parameters) {
+        add(path, Role.METHOD, type.savedName(), "constructor");
+        for (int i = 0; i < parameters.size(); i++) {
+            addShape(path + " argument " + (i + 1), Role.ARGUMENT, path, parameters.get(i));
+        }
     }
 
     /** Whether an object that was saved without a field or a table could not be given its first value. */

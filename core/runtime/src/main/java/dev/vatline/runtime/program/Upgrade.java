@@ -350,7 +350,7 @@ public record Upgrade(Schema saved, Schema next, Vouches vouches) {
                         .anyMatch(order -> order.contains(from) && order.indexOf(from) < order.indexOf(to));
     }
 
-    private static String plain(String type) {
+    static String plain(String type) {
         String bare = type.replace("?", "").toLowerCase(Locale.ROOT);
         return BOXES.getOrDefault(bare, bare);
     }

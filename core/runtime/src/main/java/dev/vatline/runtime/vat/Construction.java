@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.StringJoiner;
 
 /** Finds the constructor that a blueprint's arguments are for. They have kinds, such as whole number or text, and no classes. */
-final class Construction {
+public final class Construction {
     private static final ClassValue<List<RemoteMethod>> CONSTRUCTORS = new PerClass<>(type -> {
         Constructor<?>[] all = type.getDeclaredConstructors();
         return Arrays.stream(all)
@@ -29,6 +29,11 @@ final class Construction {
     });
 
     private Construction() {}
+
+    /** Those that a blueprint can call. Throws a {@link ValueException} if one takes what no message can hold. */
+    public static List<RemoteMethod> constructorsOf(Class<?> type) {
+        return CONSTRUCTORS.get(type);
+    }
 
     /** The only constructor that can read the arguments, or else the only one that need not convert any. */
     static RemoteType.Call read(Class<?> type, Value message, Scope scope) {

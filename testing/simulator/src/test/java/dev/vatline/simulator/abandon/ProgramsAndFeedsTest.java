@@ -13,7 +13,9 @@ import dev.vatline.runtime.program.Jar;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.simulator.programs.Till;
 import dev.vatline.simulator.programs.second.Refunding;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.values.directory.ProgramVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -63,6 +65,25 @@ class ProgramsAndFeedsTest {
 
         assertThat(client.await(rollback).version()).isOne();
         assertThat(client.await(near.version())).startsWith("first");
+    }
+
+    @Test
+    void noVersionsNumberMeansAnotherJarAfterTheProgramHasLostItsShard() {
+        String program = site.nameInShard(2);
+        FrontDesk desk = client.frontDesk();
+        client.await(desk.deploy(program, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        Till till = client.await(client.create(
+                "east", Till.class, Blueprint.of("Shop").fromProgram(program).onKernel(0)));
+        client.await(desk.deploy(program, ShopJars.SECOND, Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
+
+        site.abandonTheSouth();
+
+        assertThat(site.failureOf(desk.rollBack(program, Optional.of(1)))).isEqualTo("UpgradeRefused");
+        assertThat(client.await(desk.versions(program)))
+                .containsExactly(new ProgramVersion(3, Jar.digest(ShopJars.SECOND), true, false));
+        assertThat(client.await(desk.rollBack(program, Optional.of(3))).version())
+                .isEqualTo(3);
+        assertThat(client.await(till.version())).startsWith("second");
     }
 
     /** The program's shard is lost before, in or after either round. */
