@@ -25,3 +25,5 @@ By reading, two more. A refused token during a cut counted as a gap in the log. 
 **Tests.** `StoreTroubleTest`, `BucketStoreTest`, `FoldersTest`, `ArchiverTest.cutsGoOnWhenAllTheNodes*` and `ArchiveIT`. `BucketStoreTest` stalls plain HTTP. The stall under TLS was run on real processes only.
 
 **A mistake on the way.** Apache's jars were first given the prefix that keeps an archive's libraries from nodes. Nodes post to services with the same jars, and `TrialRestoreIT` failed.
+
+A run against SeaweedFS, through a proxy that stalled, refused or broke off 6% of the requests, showed one more. The library takes a listing that breaks off for bad XML, and does not repeat it. That failed 1 of the first 9 restores. Such a page is now asked for again.

@@ -1,5 +1,6 @@
 package dev.vatline.cli.archive;
 
+import javax.xml.stream.XMLStreamException;
 import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.metadata.Labels;
@@ -77,6 +78,8 @@ final class BucketStore implements ArchiveStore {
                                 .backoffStrategy(PAUSES)
                                 .throttlingBackoffStrategy(PAUSES)
                                 .circuitBreakerEnabled(false)
+                                // That is all that the library sees of a listing whose connection was lost.
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                                 .build()))
                 // The JDK's own client cannot give up an upload over TLS that the server has stopped reading.
                 .httpClientBuilder(Apache5HttpClient.builder()

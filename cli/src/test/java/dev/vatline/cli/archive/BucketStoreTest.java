@@ -73,6 +73,15 @@ class BucketStoreTest {
     }
 
     @Test
+    void aPageThatBreaksOffIsAskedForAgain() throws IOException {
+        String page = page(false, "", "cuts/1");
+        ArchiveStore store =
+                open(exchange -> answer(exchange, 200, requests.incrementAndGet() == 1 ? page.substring(0, 60) : page));
+
+        assertThat(store.list("cuts")).containsExactly("cuts/1");
+    }
+
+    @Test
     void aListingThatCannotBeContinuedIsRefused() throws IOException {
         ArchiveStore store = open(exchange -> answer(exchange, 200, page(true, "", "cuts/1")));
 
