@@ -57,13 +57,13 @@ untouched vats. An operator may know them, so losing those too could be avoided.
 
 ## A neighbour that ran ahead of two lost disks
 
-Kernel K sends a batch early to kernel N, which runs it and then a client's call. N's nodes lose power, two of K's disks are destroyed, and K is overridden without the batch.
+Kernel K sends a batch early to kernel N, which runs it and then a client's call. N's leader is destroyed and its other nodes lose power, two of K's disks are destroyed, and K is overridden without the batch.
 
 1. Those two disks had stored it. N heard so, and answered its client.
 2. It never reached a follower, and N answered nobody.
 
 N must keep its turns in the first. If it keeps them in the second, it contradicts K, which then stops for good though no commit was lost. Only N's memory differed.
-N could save that a batch is final before it answers, but on a majority that costs the round trip which running ahead exists to avoid. On its leader's disk alone it would cover only a power cut, and was not built.
+N could save that a batch is final before it answers, but on a majority that costs the round trip which running ahead exists to avoid. It [saves that on its leader's disk](../bugs/an-override-undid-a-neighbours-answers.md), which covers a power cut.
 
 Calling an overridden kernel's missing batches final was tried. The first history then kept its call, and the second, `RunAheadTest.anOverriddenKernelGoesOn*`, lost the kernel.
 So N still undoes its turns, and K's leader logs a warning that names it. The override needs `--accept-data-loss`, and says this beforehand.

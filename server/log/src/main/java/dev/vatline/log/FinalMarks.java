@@ -9,9 +9,15 @@ final class FinalMarks {
     private final ArrayDeque<Long> unmarked = new ArrayDeque<>();
     private final ArrayDeque<Marked> marked = new ArrayDeque<>();
     private long finalIndex;
+    private long lastMarkIndex;
 
     int unmarked() {
         return unmarked.size();
+    }
+
+    /** The last entry that marked any. */
+    long lastMarkIndex() {
+        return lastMarkIndex;
     }
 
     void add(long index) {
@@ -22,6 +28,7 @@ final class FinalMarks {
     long mark(int count, long markIndex) {
         for (int left = count; left > 0; left--) {
             finalIndex = unmarked.remove();
+            lastMarkIndex = markIndex;
             marked.add(new Marked(finalIndex, markIndex));
         }
         return finalIndex;

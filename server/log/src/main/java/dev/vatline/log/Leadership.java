@@ -26,6 +26,14 @@ public interface Leadership {
 
     TentativeBatches tentative();
 
+    /**
+     * Runs {@code then} once the disks show that the batches whose callbacks have run are final. That is at once unless they were
+     * {@linkplain TentativeBatches tentative}. Tasks run in the order in which they were given.
+     */
+    default void whenMarked(Runnable then) {
+        then.run();
+    }
+
     /** Whether the voters are in several regions, so that a commit takes a round trip between two. */
     boolean isSpread();
 

@@ -63,6 +63,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     private final FinalMarks marks = new FinalMarks();
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> markWaiters = new ArrayDeque<>();
     private final List<Successor> successors = new ArrayList<>(0);
     private @Nullable Waiter membersWaiter;
 
@@ -153,9 +154,41 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         }
     }
 
-    /** It is proposed a moment later, so that a batch that follows at once shares its sync. */
+    @Override
+    public void mark(byte[] note, int finals) {
+        if (!hasEnded) {
+            addTentative(note, finals, new byte[0]);
+            proposeSoon();
+        }
+    }
+
+    /** This replica's disk is enough, since a restart of the group elects the best log. */
+    @Override
+    public void whenMarked(Runnable then) {
+        if (markWaiters.isEmpty() && isOnDisk(marks.lastMarkIndex())) {
+            then.run();
+        } else if (!hasEnded) {
+            markWaiters.add(new Waiter(marks.lastMarkIndex(), 0, then));
+        }
+    }
+
+    private boolean isOnDisk(long index) {
+        return index <= Math.max(writer.syncedIndex(), leader.commitIndex());
+    }
+
+    private void addTentative(byte[] note, int finals, byte[] lastPart) {
+        long finalIndex = marks.mark(finals, lastIndex() + 1);
+        add(LogEntry.Kind.TENTATIVE, FinalBatches.tentative(finalIndex, note, lastPart));
+        marks.add(lastIndex());
+    }
+
     private void decide(long finalIndex) {
         add(LogEntry.Kind.DECISION, FinalBatches.decision(finalIndex));
+        proposeSoon();
+    }
+
+    /** A batch that follows at once then shares the last entry's sync. */
+    private void proposeSoon() {
         commits++;
         scope.execute(() -> {
             if (!hasEnded) {
@@ -188,9 +221,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
             add(LogEntry.Kind.PART, parts.get(i));
         }
         if (note != null) {
-            long finalIndex = marks.mark(finals, lastIndex() + 1);
-            add(LogEntry.Kind.TENTATIVE, FinalBatches.tentative(finalIndex, note, parts.getLast()));
-            marks.add(lastIndex());
+            addTentative(note, finals, parts.getLast());
         } else if (!parts.isEmpty()) {
             add(LogEntry.Kind.BATCH, parts.getLast());
         }
@@ -401,6 +432,10 @@ final class Leading implements Leadership, TentativeBatches, Rows {
         return entries > LeaderState.PENDING_ENTRIES / 2 || (entries > 0 && writer.unwrittenBytes() > backlogBytes / 2);
     }
 
+    boolean isMarkAwaited() {
+        return !markWaiters.isEmpty();
+    }
+
     /** Whether every batch is in the log, so that an entry of another kind may come next. */
     boolean isProposed() {
         return unproposed.isEmpty();
@@ -441,6 +476,9 @@ final class Leading implements Leadership, TentativeBatches, Rows {
             waitingBytes -= waiter.bytes;
             waiter.then.run();
         }
+        while (!markWaiters.isEmpty() && !scope.hasEnded() && isOnDisk(markWaiters.getFirst().index)) {
+            markWaiters.remove().then.run();
+        }
         if (!hasEnded && membersWaiter != null && membersWaiter.index <= writer.commitIndex()) {
             Runnable then = membersWaiter.then;
             membersWaiter = null;
@@ -466,6 +504,7 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     void end() {
         hasEnded = true;
         waiters.clear();
+        markWaiters.clear();
         unproposed.clear();
     }
 

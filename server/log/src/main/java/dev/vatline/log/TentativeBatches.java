@@ -27,6 +27,9 @@ public interface TentativeBatches {
      */
     void commit(byte[] note, int finals, Runnable then);
 
+    /** Logs a mark now, on a tentative batch that is empty. The writes since the last commit wait for the next. */
+    void mark(byte[] note, int finals);
+
     /** Marks all the unmarked ones final. Checkpoints wait for that, so it must not wait for the end of a backlog. */
     void markAllFinal();
 }

@@ -61,6 +61,9 @@ sealed interface BatchLog permits MarkedLog, UndoLog {
     /** Settles every batch so far, and logs that with no commit, if the log's checkpoints wait to hear of it. */
     default void markNow() {}
 
+    /** Logs at once that the batches up to a number are final, if this form has marks and has yet to say so. */
+    default void markThrough(long number) {}
+
     /** Commits the present batch. It is given as null if it cannot die, or has no rows. */
     void commit(@Nullable UndecidedBatch batch, boolean confirms, Runnable then);
 }

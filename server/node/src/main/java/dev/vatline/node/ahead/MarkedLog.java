@@ -23,6 +23,10 @@ final class MarkedLog implements BatchLog {
     /** How many batches are settled, and have no mark yet. */
     private int settled;
 
+    private long settledNumber;
+    private long markedNumber;
+    private @Nullable UndecidedBatch last;
+
     MarkedLog(Leadership log) {
         this.log = log;
         tentative = log.tentative();
@@ -52,7 +56,7 @@ final class MarkedLog implements BatchLog {
     @Override
     public boolean settle(long throughNumber) {
         while (!undecidedNumbers.isEmpty() && undecidedNumbers.element() <= throughNumber) {
-            undecidedNumbers.remove();
+            settledNumber = undecidedNumbers.remove();
             settled++;
         }
         return settled > 0 && undecidedNumbers.isEmpty();
@@ -61,17 +65,30 @@ final class MarkedLog implements BatchLog {
     @Override
     public void markNow() {
         tentative.markAllFinal();
-        undecidedNumbers.clear();
-        settled = 0;
+        var _ = settle(Long.MAX_VALUE);
+        var _ = takeSettled();
+    }
+
+    /** The batch that carries the mark repeats the last one's number and needs nothing, so it shares that one's fate. */
+    @Override
+    public void markThrough(long number) {
+        var _ = settle(number);
+        if (settledNumber > markedNumber && last != null) {
+            var empty = new UndecidedBatch(
+                    last.term(), last.number(), List.of(), List.of(), last.lastEarly(), last.isFlagUp());
+            undecidedNumbers.add(empty.number());
+            tentative.mark(write(empty), takeSettled());
+        }
     }
 
     @Override
     public void commit(@Nullable UndecidedBatch batch, boolean confirms, Runnable then) {
         if (batch != null) {
-            int finals = settled;
-            settled = 0;
+            last = batch;
             undecidedNumbers.add(batch.number());
-            tentative.commit(write(batch), finals, then);
+            byte[] note = write(batch);
+            loggedCauses = new HashSet<>(batch.causes());
+            tentative.commit(note, takeSettled(), then);
             return;
         }
         if (undecidedNumbers.isEmpty()) {
@@ -84,12 +101,18 @@ final class MarkedLog implements BatchLog {
         }
     }
 
+    private int takeSettled() {
+        int finals = settled;
+        settled = 0;
+        markedNumber = settledNumber;
+        return finals;
+    }
+
     /** It leaves out the causes that an earlier batch had, since a leader decides that batch first. */
     private byte[] write(UndecidedBatch batch) {
         List<BatchId> newCauses = batch.causes().stream()
                 .filter(cause -> !loggedCauses.contains(cause))
                 .toList();
-        loggedCauses = new HashSet<>(batch.causes());
         return new Encoder()
                 .number(batch.term())
                 .number(batch.number())

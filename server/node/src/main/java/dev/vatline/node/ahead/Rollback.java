@@ -121,6 +121,13 @@ final class Rollback {
         return List.copyOf(last.values());
     }
 
+    /** Its last undecided batch. Another of its replicas may have heard a fate that an override has since made the sender forget. */
+    Stream<BatchId> ownAwaited() {
+        return undecided.reversed().stream()
+                .limit(1)
+                .map(last -> new BatchId(fates.kernel, last.term(), last.number()));
+    }
+
     /** Reads the fates of an earlier term. A leader has every batch of that term that will ever be stored. */
     void recall(long oldTerm) {
         if (oldTerm < term) {

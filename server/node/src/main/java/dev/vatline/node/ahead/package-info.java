@@ -17,6 +17,7 @@
  *   <li>A batch needs only batches that were sealed before it, so no two wait for each other.
  *   <li>A term's final batches come before its dead ones, and a log's undecided batches are the last of one term.
  *   <li>A batch can be taken back until its leader, or a later one, has logged that it will not die.
+ *   <li>From version 6, a client hears of a batch only once the leader's disk, or a majority's, shows that it is final.
  *   <li>Only a confirmed leader decides a need on a kernel that is gone. A follower goes by fates, and by its log.
  *   <li>The map answers for an abandoned kernel's batch only if it cannot have lost word of it, or an operator says to.
  *   <li>A leader that has heard of the map's doubt sends nothing early until it has ended that.

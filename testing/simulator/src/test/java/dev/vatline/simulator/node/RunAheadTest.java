@@ -498,10 +498,46 @@ class RunAheadTest {
         return hasRunAgain;
     }
 
-    /** The overridden kernel calls a batch that it has lost dead, so the neighbour undoes its own. */
+    /** The overridden kernel calls a batch that it has lost dead, but the neighbour's disk says otherwise. */
     @Test
-    void aNeighboursCallIsUndoneOnlyByAnOverrideThatWarnedOfItAndTheNeighbourGoesOn() {
-        assertThat(visitsLostAtANeighbour(SimulatedNode::losePower)).isEqualTo(1);
+    void anOverrideUndoesNoConfirmedCallOfANeighbourThatLostPower() {
+        assertOverrideStopsOnlyItsOwnKernel();
+    }
+
+    final void assertOverrideStopsOnlyItsOwnKernel() {
+        assertThat(visitsLostAtANeighbour(SimulatedNode::losePower)).isZero();
+        assertThat(new Operator(world, "east").health().problems())
+                .anyMatch(problem -> problem.matches("kernel 4 .*has lost history.*"));
+    }
+
+    /** The mark never leaves the leader, and the follower that takes over has not heard the batch's fate. */
+    @Test
+    void anOverrideUndoesNoConfirmedCallThatOneReplicaOfTheNeighbourKnowsToBeFinal() {
+        assertThat(visitsLostAtANeighbour(
+                        "east-1",
+                        SimulatedNode::losePower,
+                        _ -> world.leaderOf(5).destroy()))
+                .isZero();
+        assertThat(world.leaderOf(5).name()).isEqualTo("east-2");
+    }
+
+    @Test
+    void anAnswerDoesNotWaitForALaterBatchToBeFinal() {
+        warm();
+        Client witness = westernClientOn(5);
+        Station neighbour = witness.await(witness.lookup("station-5", Station.class));
+        Client caller = westernClientOn(4);
+        Station sender = caller.await(caller.lookup("station-4", Station.class));
+        List<Station> rest = List.of(caller.await(caller.lookup("station-5", Station.class)));
+        caller.await(sender.visit(rest));
+        world.settle();
+        var _ = sender.visit(rest);
+        world.run(Duration.ofMillis(10));
+        Promise<Integer> visit = neighbour.visit(List.of());
+        world.run(Duration.ofMillis(60));
+        var _ = sender.visit(rest);
+
+        assertThat(world.runUntil(visit::succeeded, Duration.ofMillis(35))).isTrue();
     }
 
     @Test
@@ -538,8 +574,18 @@ class RunAheadTest {
                 .isPositive();
     }
 
-    /** Kernel 5 hears that a batch of kernel 4 is final, answers a later call, and loses power before it has saved that news. */
-    private int visitsLostAtANeighbour(Consumer<SimulatedNode> toSurvivorBeforeTheBatch) {
+    /** Kernel 5 hears that a batch of kernel 4 is final, answers a later call, and meets a fault before that news has committed. */
+    final int visitsLostAtANeighbour(Consumer<SimulatedNode> toSurvivorBeforeTheBatch) {
+        return visitsLostAtANeighbour("south-1", toSurvivorBeforeTheBatch, neighbours -> {
+            neighbours.forEach(SimulatedNode::losePower);
+            neighbours.forEach(SimulatedNode::restart);
+        });
+    }
+
+    private int visitsLostAtANeighbour(
+            String survivor,
+            Consumer<SimulatedNode> toSurvivorBeforeTheBatch,
+            Consumer<List<SimulatedNode>> toNeighbours) {
         warm();
         Client caller = westernClientOn(4);
         Station sender = caller.await(caller.lookup("station-4", Station.class));
@@ -549,7 +595,7 @@ class RunAheadTest {
                 "bystander", Station.class, Blueprint.of(Stop.class).onKernel(5)));
         caller.await(sender.visit(rest));
         world.settle();
-        SimulatedNode follower = holdersOf(4).getLast();
+        SimulatedNode follower = world.node(survivor);
         List<SimulatedNode> neighbours = holdersOf(5);
         toSurvivorBeforeTheBatch.accept(follower);
         var _ = sender.visit(rest);
@@ -557,8 +603,7 @@ class RunAheadTest {
         Promise<Integer> visit = bystander.visit(List.of());
         int confirmed = witness.await(visit);
         follower.losePower();
-        neighbours.forEach(SimulatedNode::losePower);
-        neighbours.forEach(SimulatedNode::restart);
+        toNeighbours.accept(neighbours);
 
         goOnFrom(follower, List.of(4, 1, 7));
 

@@ -1,6 +1,9 @@
 package dev.vatline.simulator.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.vatline.base.Versions;
+import dev.vatline.simulator.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -16,5 +19,17 @@ class RunAheadWithUndoRowsTest extends RunAheadTest {
     @ExpectedToFail(value = "Keepers tell of their restarts only from version 7", withExceptions = AssertionError.class)
     void noTurnCountsTwiceIfAllTheMapsFoldersArePutBack() {
         assertPutBackMapShutsTheNeighbour();
+    }
+
+    @Test
+    @Override
+    @ExpectedToFail(value = "Answers wait for a final mark only from version 6", withExceptions = AssertionError.class)
+    void anOverrideUndoesNoConfirmedCallOfANeighbourThatLostPower() {
+        assertOverrideStopsOnlyItsOwnKernel();
+    }
+
+    @Test
+    void aNeighboursCallIsUndoneOnlyByAnOverrideThatWarnedOfItAndTheNeighbourGoesOn() {
+        assertThat(visitsLostAtANeighbour(SimulatedNode::losePower)).isEqualTo(1);
     }
 }
