@@ -40,7 +40,7 @@ With three replicas, a leader and one follower are a majority, so that follower 
 through both followers of its region. If one of those three is down, a follower in the third region takes its place. That hop takes 80 ms, which is the least that four copies allow, where waiting for the commit takes 120.
 
 Entries go to one follower of a distant region, which passes them on at once. Raft allows any delay or loss of an `Append`, so this cannot affect safety. Answers and heartbeats go straight, so a dead carrier causes no election.
-A follower that falls behind in this way is fed directly for five seconds. A dead leader is also replaced from its own region if possible, where its callers are.
+A follower that falls behind in this way is fed directly, [until a heartbeat has come that way](../bugs/a-cut-between-neighbours-stalled-calls-again-and-again.md). A dead leader is also replaced from its own region if possible, where its callers are.
 
 These are simulated ten-hop chains on 15 nodes, running ahead. Times are the median and p99 in milliseconds.
 

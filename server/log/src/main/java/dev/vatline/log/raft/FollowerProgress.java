@@ -19,8 +19,8 @@ public final class FollowerProgress {
     /** One that has said nothing for this long may be dead, and nobody's entries are sent through it. */
     private static final int CARRIER_SILENCE_TICKS = 2;
 
-    /** One that fell behind while another passed it entries may be cut off from that one. It is sent its own for this long. */
-    private static final int ALONE_TICKS = 50;
+    /** One that missed entries which another should have passed on is sent its own. A heartbeat tries that way again this often. */
+    private static final int TRIAL_TICKS = 10;
 
     /** A follower is not sent another's entries if it has this much more unacknowledged, so that its own window still bounds it. */
     private static final long MOST_SHARED_LAG_BYTES = 1 << 20;
@@ -56,7 +56,12 @@ public final class FollowerProgress {
     private long silentTicks;
     private long steadyTicks;
     private int ticksToHeartbeat;
+
+    /** Until the next trial. It is zero while the way through its neighbour is trusted. */
     private int aloneTicksLeft;
+
+    /** Only the last trial has this epoch, so an answer that quotes it shows that the way is open. */
+    private int trialEpoch;
 
     /** The last index that went to it through another follower. */
     private long forwardedIndex;
@@ -144,7 +149,7 @@ public final class FollowerProgress {
         return mode == Mode.STREAMING && sentIndex < log.lastIndex();
     }
 
-    /** Whether it has lately missed entries that another follower should have passed on. */
+    /** Whether it has missed entries that another follower should have passed on, and nothing has reached it that way since. */
     public boolean mayBeCutFromNeighbour() {
         return aloneTicksLeft > 0;
     }
@@ -165,7 +170,7 @@ public final class FollowerProgress {
             // Always the same way round, so that one packet does not overtake another.
             FollowerProgress carrier = member < companion.member ? this : companion;
             FollowerProgress other = member < companion.member ? companion : this;
-            leader.sendShared(carrier, other, log.position(sentIndex), entries);
+            leader.sendShared(carrier, other.member, other.epoch, log.position(sentIndex), entries);
             carrier.ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
             other.forwardedIndex = sentIndex + entries.size();
             other.isForwardedSinceHeartbeat = true;
@@ -196,7 +201,13 @@ public final class FollowerProgress {
         }
         steadyTicks = mode == Mode.STREAMING && syncedIndex >= owedIndex() ? steadyTicks + 1 : 0;
         boolean hasMissedForwarded = steadyTicks == 0 && syncedIndex < forwardedIndex;
-        aloneTicksLeft = hasMissedForwarded ? ALONE_TICKS : Math.max(0, aloneTicksLeft - 1);
+        if (hasMissedForwarded) {
+            doubtNeighbour();
+        } else if (aloneTicksLeft > 0 && --aloneTicksLeft == 0) {
+            aloneTicksLeft = TRIAL_TICKS;
+            trialEpoch = leader.nextEpoch();
+            leader.sendThroughNeighbour(this, trialEpoch);
+        }
     }
 
     void heard() {
@@ -206,6 +217,9 @@ public final class FollowerProgress {
     void receive(Appended appended) {
         heard();
         readiness = appended.readiness();
+        if (trialEpoch > 0 && appended.epoch() == trialEpoch) {
+            aloneTicksLeft = 0;
+        }
         if (appended.epoch() < probeEpoch
                 || appended.matchedIndex() < log.base().index()) {
             return;
@@ -226,6 +240,9 @@ public final class FollowerProgress {
         }
         long index = Math.min(mismatch.suggestedIndex(), log.lastIndex());
         if (mode == Mode.STREAMING && index >= syncedIndex) {
+            if (index < forwardedIndex) {
+                doubtNeighbour();
+            }
             // A packet was lost. A probe could be lost too, and would then hold up all the rest.
             goBack(index);
             return;
@@ -262,6 +279,11 @@ public final class FollowerProgress {
         sentIndex = index;
         packets.clear();
         unacknowledgedBytes = 0;
+    }
+
+    private void doubtNeighbour() {
+        aloneTicksLeft = 1;
+        trialEpoch = 0;
     }
 
     private boolean mayShare() {

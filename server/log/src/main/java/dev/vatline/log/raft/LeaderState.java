@@ -225,10 +225,24 @@ public final class LeaderState {
     }
 
     /** Sends entries to one follower, which passes them on to the other. */
-    void sendShared(FollowerProgress carrier, FollowerProgress other, LogPosition previous, List<LogEntry> entries) {
+    void sendShared(FollowerProgress carrier, int other, int otherEpoch, LogPosition previous, List<LogEntry> entries) {
         if (!hasEnded && disk.isHardStateSynced()) {
             Append append = new Append(term, carrier.epoch(), previous, commitIndex, neededAfter, entries);
-            peers.send(carrier.member(), new SharedAppend(other.member(), other.epoch(), append));
+            peers.send(carrier.member(), new SharedAppend(other, otherEpoch, append));
+        }
+    }
+
+    /** Sends a follower a heartbeat through another of its region, if one keeps up. Its loss delays nothing. */
+    void sendThroughNeighbour(FollowerProgress follower, int epoch) {
+        for (FollowerProgress carrier : followers) {
+            if (!carrier.equals(follower)
+                    && !areApart.test(follower.member(), carrier.member())
+                    && carrier.steadyTicks() > 0
+                    && follower.steadyTicks() > 0) {
+                long index = Math.max(log.base().index(), Math.min(carrier.syncedIndex(), follower.syncedIndex()));
+                sendShared(carrier, follower.member(), epoch, log.position(index), List.of());
+                return;
+            }
         }
     }
 

@@ -88,6 +88,27 @@ class SixInThreeRegionsTest {
         assertThat(leader.leadership.mayBeHandingOver()).isFalse();
     }
 
+    @Test
+    void aCutBetweenNeighboursIsNotTriedAgainWithEntriesUntilItHasHealed() {
+        group.blocked.addAll(List.of(List.of(1, 4), List.of(4, 1)));
+        write();
+        group.tap = (link, packet) -> {
+            Message message = Packets.decode(packet);
+            if (List.of(1, 4).containsAll(link)) {
+                crossings += message instanceof Message.RoutedRelease ? 1 : entriesIn(message);
+            }
+        };
+
+        for (int round = 0; round < 15; round++) {
+            write();
+        }
+        assertThat(crossings).isZero();
+
+        group.blocked.clear();
+        write();
+        assertThat(crossings).isPositive();
+    }
+
     private void write() {
         for (int batch = 0; batch < BATCHES; batch++) {
             group.leader().write();
