@@ -316,10 +316,12 @@ final class MembershipChanger {
             endSharedVote(members);
             return true;
         }
-        Optional<Integer> unwanted =
-                members.learners().stream().filter(this::isUnwanted).findFirst();
+        Optional<Integer> unwanted = members.learners().stream()
+                .filter(learner -> isUnwanted(learner) || wouldCrowdZone(learner, members))
+                .findFirst();
         Optional<Integer> newcomer = desired.members().stream()
                 .filter(member -> !members.all().contains(member) && (voters == 1 || isSteady(member)))
+                .filter(member -> !wouldCrowdZone(member, members))
                 .findFirst();
         boolean hasTooMany = voters > desired.members().size();
         boolean isReplacing = hasTooMany && members.isReplacing() && isUnwanted(members.replaced());
@@ -389,7 +391,7 @@ final class MembershipChanger {
     }
 
     /**
-     * The voter that a learner should share a vote with: one in its own region if possible, so that no region ever
+     * The voter that a learner should share a vote with: one in its own region and zone if possible, so that neither ever
      * gains a vote.
      */
     private int replacedBy(int learner, Members members) {
@@ -399,9 +401,23 @@ final class MembershipChanger {
         return members.voters().stream()
                 .filter(this::isUnwanted)
                 .min(Comparator.comparing((Integer voter) -> desired.areApart(voter, learner))
+                        .thenComparing(voter -> !desired.shareZone(voter, learner))
                         .thenComparing(voter -> members.isFixed() && (voter == self || isSteady(voter)))
                         .thenComparing(voter -> voter == self))
                 .orElse(Replica.NOBODY);
+    }
+
+    /**
+     * Whether a newcomer's vote would let one zone commit alone. It then waits as a guest until a third voter is back, and it can
+     * share its neighbour's vote. A group that spans regions commits in two of them anyway.
+     */
+    private boolean wouldCrowdZone(int newcomer, Members members) {
+        List<Integer> voters = members.voters();
+        return voters.size() == 2
+                && !desired.spanRegions(desired.members())
+                && !desired.areMostlyInOneZone(desired.members())
+                && !desired.areMostlyInOneZone(voters)
+                && voters.stream().anyMatch(voter -> desired.shareZone(voter, newcomer));
     }
 
     /** Among one voter or an even number, sharing would only raise the majority. But a fixed group must never have seven votes. */

@@ -140,8 +140,6 @@ final class NodeLoop implements PeerRouter.Listener {
                     self,
                     host -> {
                         Replica replica = Replica.open(identity, loop, machine.storage(), transport, host, logTuning);
-                        // Replacing a dead keeper takes a commit of the map.
-                        replica.wishes().setMayCommitInOneRegion(group == ClusterMetadata.KEEPERS);
                         replica.wishes()
                                 .setTakesAttendance(
                                         () -> group == ClusterMetadata.KEEPERS && self.clusterVersion() >= Versions.V7);

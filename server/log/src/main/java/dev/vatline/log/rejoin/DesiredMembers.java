@@ -15,6 +15,7 @@ public final class DesiredMembers {
     private Set<Integer> removed = Set.of();
     private Set<Integer> present = Set.of();
     private List<String> regions = List.of();
+    private List<String> zones = List.of();
     private int preferredLeader = Replica.NOBODY;
     private BooleanSupplier mayServe = () -> true;
     private BooleanSupplier takesAttendance = () -> false;
@@ -99,6 +100,25 @@ public final class DesiredMembers {
     /** Whether two members are known to be in different regions. */
     public boolean areApart(int one, int other) {
         return Math.max(one, other) < regions.size() && !regions.get(one).equals(regions.get(other));
+    }
+
+    /** States each member's zone within its region, by its number. It is empty for one that has none. */
+    public void setZones(List<String> zones) {
+        this.zones = zones;
+    }
+
+    public boolean shareZone(int one, int other) {
+        return Math.max(one, other) < zones.size()
+                && !zones.get(one).isEmpty()
+                && zones.get(one).equals(zones.get(other))
+                && !areApart(one, other);
+    }
+
+    /** Whether one zone has most of these members. */
+    public boolean areMostlyInOneZone(List<Integer> some) {
+        return some.stream()
+                .anyMatch(one ->
+                        2 * some.stream().filter(other -> shareZone(one, other)).count() > some.size());
     }
 
     /** Whether some of these members are in different regions. */

@@ -132,6 +132,8 @@ public final class Replicas {
                 .collect(Collectors.toUnmodifiableSet());
         List<String> regions =
                 metadata.map().nodes().stream().map(ClusterMap.Member::region).toList();
+        List<String> zones =
+                metadata.map().nodes().stream().map(ClusterMap.Member::zone).toList();
         Succession succession = new Succession(metadata);
         for (ReplicaSet seat : metadata.seats()) {
             if (isOurs(seat)) {
@@ -146,6 +148,7 @@ public final class Replicas {
                                 seat,
                                 succession,
                                 regions,
+                                zones,
                                 removed,
                                 mayFound.test(metadata, seat.kernel()));
             }

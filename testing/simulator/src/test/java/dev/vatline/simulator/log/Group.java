@@ -33,6 +33,7 @@ final class Group {
 
     List<Integer> wanted;
     List<String> regions = List.of();
+    List<String> zones = List.of();
     long mapVersion;
     long delayNanos = 100_000;
     long jitterNanos = 50_000;

@@ -107,6 +107,7 @@ final class Machine implements Replica.Listener {
     void readMap() {
         replica.wishes().setMembers(seat == null ? group.wanted : seat.wanted());
         replica.wishes().setRegions(group.regions);
+        replica.wishes().setZones(group.zones);
         replica.wishes().setMapVersion(seat == null ? group.mapVersion : seat.version());
         if (seat != null) {
             replica.wishes().setLeaving(seat.leaving());

@@ -3,6 +3,7 @@ package dev.vatline.simulator.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.log.ReplicaStatus;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
@@ -37,6 +38,38 @@ class PlacementTest {
                 .isTrue();
         world.heal();
         traffic.finish();
+    }
+
+    @ParameterizedTest(name = "a whole region: {0}")
+    @ValueSource(booleans = {false, true})
+    void aKernelThatIsHalfSpreadGoesOnWithoutItsOneVoterAbroad(boolean isRegionLost) {
+        World world = World.plan().start();
+        Operator operator = new Operator(world, "east");
+        Client client = world.clientProcess("teller", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 0));
+        operator.amend(new MetadataChange.Place(Placement.SPREAD));
+        world.runUntil(() -> !votersAbroad(world).isEmpty());
+        SimulatedNode abroad = votersAbroad(world).getFirst();
+        world.nodesIn(abroad.host().region()).stream()
+                .filter(node -> isRegionLost || node == abroad)
+                .forEach(SimulatedNode::losePower);
+
+        assertThat(world.runUntil(tally.count(1)::succeeded, Duration.ofSeconds(5)))
+                .isTrue();
+
+        world.heal();
+        ClusterMap map = operator.awaitHealthy();
+        assertThat(map.kernels()).allMatch(seat -> Placement.SPREAD.fits(seat, map.nodes()));
+    }
+
+    /** Of kernel 0. */
+    private static List<SimulatedNode> votersAbroad(World world) {
+        return world.nodes().stream()
+                .filter(node -> !node.host().region().equals("east"))
+                .filter(node -> node.replicas().stream()
+                        .anyMatch(replica -> replica.group() == 0 && replica.role() == ReplicaStatus.Role.FOLLOWER))
+                .toList();
     }
 
     @Test
