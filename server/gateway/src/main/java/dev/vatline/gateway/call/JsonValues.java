@@ -119,9 +119,13 @@ public final class JsonValues {
         return write(shown(result, marks, new HashMap<>()));
     }
 
-    /** As {@link #show}, as a line of UTF-8. It is null, and takes no memory, unless there is room for so many bytes. */
+    /** As {@link #show}, by {@link #writeLine}. */
     static byte @Nullable [] showLine(@Nullable Object result, Map<?, ?> marks, IntPredicate hasRoom) {
-        Object data = shown(result, marks, new HashMap<>());
+        return writeLine(shown(result, marks, new HashMap<>()), hasRoom);
+    }
+
+    /** Plain data as a line of UTF-8. It is null, and takes no memory, unless there is room for so many bytes. */
+    public static byte @Nullable [] writeLine(@Nullable Object data, IntPredicate hasRoom) {
         long size = writeTo(null, data) + 1;
         if (size > MOST_BYTES || !hasRoom.test((int) size)) {
             return null;

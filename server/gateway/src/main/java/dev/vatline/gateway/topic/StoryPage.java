@@ -7,9 +7,9 @@ import dev.vatline.gateway.session.SharedCall;
 import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.Access;
 import dev.vatline.gateway.web.HttpReply;
+import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.values.topic.Story;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,14 +29,19 @@ public final class StoryPage {
                 call.whenSettled(
                         story,
                         () -> call.reply()
-                                .complete(story.failure().map(CallAnswer::show).orElseGet(() -> show(story.get()))));
+                                .complete(story.failure()
+                                        .map(CallAnswer::show)
+                                        .orElseGet(() -> show(story.get(), call))));
             });
             return call.reply();
         });
     }
 
-    private static HttpReply show(Story story) {
-        String json = JsonValues.write(new Shown(story.turns(), story.rest().isPresent()));
-        return HttpReply.of(200, HttpReply.JSON, json.getBytes(StandardCharsets.UTF_8));
+    private static HttpReply show(Story story, SharedCall call) {
+        byte[] json = JsonValues.writeLine(new Shown(story.turns(), story.rest().isPresent()), call::hasRoomFor);
+        if (json == null) {
+            throw Rejection.noRoomForAnswer();
+        }
+        return HttpReply.of(200, HttpReply.JSON, json);
     }
 }

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.gateway.call.CallAnswer;
 import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.gateway.session.SharedCall;
+import dev.vatline.gateway.session.Unfolding;
 import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.Access;
 import dev.vatline.gateway.web.HttpReply;
@@ -17,7 +18,6 @@ import dev.vatline.values.service.WorkerDesk;
 import dev.vatline.values.service.WorkerDesk.Report;
 import dev.vatline.values.topic.Batch;
 import dev.vatline.wire.Value;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,13 +85,13 @@ public final class TopicPoll {
 
     private void take(WorkerDesk.Batch taken) {
         List<Long> numbers = new ArrayList<>();
-        List<Object> events = new ArrayList<>();
+        List<Batch> batches = new ArrayList<>();
         List<Report> refusals = new ArrayList<>();
         for (WorkerDesk.Job job : taken.jobs()) {
             Optional<Batch> batch = Batch.in(new Value(job.message().bytes(), Value.EMPTY.references()));
             if (batch.isPresent()) {
                 numbers.add(job.number());
-                events.addAll(batch.get().plain());
+                batches.add(batch.get());
             } else {
                 // Only a node of release 0.6.0 gives a reader a caller's call. That goes back, to wait for a worker.
                 var refusal =
@@ -100,7 +100,7 @@ public final class TopicPoll {
             }
         }
         if (!numbers.isEmpty() || (isTimeUp && refusals.isEmpty())) {
-            reply(numbers, events);
+            reply(numbers, batches);
         } else if (!refusals.isEmpty() || taken.work().isEmpty()) {
             exchange(refusals);
         } else {
@@ -117,9 +117,27 @@ public final class TopicPoll {
         }
     }
 
-    private void reply(List<Long> numbers, List<Object> events) {
-        String json = JsonValues.write(new TreeMap<>(Map.of("acknowledge", numbers, "events", events))) + "\n";
-        call.reply().complete(HttpReply.of(200, HttpReply.JSON, json.getBytes(StandardCharsets.UTF_8)));
+    /** The batches that there is no room for are offered again, like any that have not been acknowledged. */
+    private void reply(List<Long> numbers, List<Batch> batches) {
+        Unfolding.run(() -> {
+            int count = batches.size();
+            byte[] json = write(numbers, batches);
+            while (json == null && count > 1) {
+                count /= 2;
+                json = write(numbers.subList(0, count), batches.subList(0, count));
+            }
+            if (json == null) {
+                throw Rejection.noRoomForAnswer();
+            }
+            call.reply().complete(HttpReply.of(200, HttpReply.JSON, json));
+        });
+    }
+
+    private byte @Nullable [] write(List<Long> numbers, List<Batch> batches) {
+        batches.forEach(batch -> Unfolding.makeRoomFor(batch.entries().length));
+        List<?> events =
+                batches.stream().flatMap(batch -> batch.plain().stream()).toList();
+        return JsonValues.writeLine(new TreeMap<>(Map.of("acknowledge", numbers, "events", events)), call::hasRoomFor);
     }
 
     private static long number(@Nullable Object json, long most) {

@@ -28,6 +28,14 @@ public final class Rejection extends RuntimeException {
         return new Rejection(503, "Overloaded", "this node has no memory for more requests that wait: try again later");
     }
 
+    /** For a request that is safe to repeat. */
+    public static Rejection noRoomForAnswer() {
+        return new Rejection(
+                503,
+                "Overloaded",
+                "this node has no memory for the answer until earlier ones have been read: try again later");
+    }
+
     static Rejection overRate(long retrySeconds) {
         return new Rejection(
                 429, "OverRate", "this request did not run, since its token is over its rate", false, retrySeconds);
