@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -145,11 +146,13 @@ class JsonValuesTest {
                 "{'payee': '\\ud800', 'amount': 1, %s}", "surrogate",
                 "{'$reference': 1}", "$reference",
                 "1e99999999999", "1e99999999999");
-        mistakes.forEach((json, named) -> assertThatThrownBy(() -> client.await(References.call(
-                        office,
-                        "echo",
-                        JsonValues.parse(List.of(json.replace("%s", rest).replace('\'', '"')), client.frontDesk()))))
-                .hasMessageContaining(named));
+        new TreeMap<>(mistakes)
+                .forEach((json, named) -> assertThatThrownBy(() -> client.await(References.call(
+                                office,
+                                "echo",
+                                JsonValues.parse(
+                                        List.of(json.replace("%s", rest).replace('\'', '"')), client.frontDesk()))))
+                        .hasMessageContaining(named));
         assertThatThrownBy(() -> JsonValues.read("\"café\"".getBytes(StandardCharsets.ISO_8859_1)))
                 .hasMessageContaining("UTF-8");
     }

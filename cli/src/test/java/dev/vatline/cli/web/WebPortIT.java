@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -217,8 +218,10 @@ class WebPortIT {
                 "400 .*nesting.*",
                 "",
                 "400 .*not JSON.*");
-        answers.forEach((body, answer) ->
-                assertThat(post(node(0), null, body.replace('\'', '"')).join()).matches(answer));
+        new TreeMap<>(answers)
+                .forEach((body, answer) -> assertThat(
+                                post(node(0), null, body.replace('\'', '"')).join())
+                        .matches(answer));
     }
 
     @ParameterizedTest
@@ -234,7 +237,7 @@ class WebPortIT {
                         "422 .*UnknownMethod.*NOT_RUN.*",
                 "{'vat': '*', 'method': 'name'}", "422 .*BadName.*NOT_RUN.*",
                 "{'vat': 'play-0', 'vat': 'play-1', 'method': 'name'}", "400 .*Duplicate.*vat.*");
-        answers.forEach((body, answer) -> {
+        new TreeMap<>(answers).forEach((body, answer) -> {
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThat(post(node(attempt), isKeyed ? body : null, body.replace('\'', '"'))
                                 .join())
@@ -471,9 +474,10 @@ class WebPortIT {
                 "[]",
                 200);
 
-        statuses.forEach((calls, status) -> assertThat(
-                        postBatch(node(0), token, "{\"calls\": " + calls + "}").statusCode())
-                .isEqualTo(status));
+        new TreeMap<>(statuses)
+                .forEach((calls, status) -> assertThat(postBatch(node(0), token, "{\"calls\": " + calls + "}")
+                                .statusCode())
+                        .isEqualTo(status));
         assertThat(postBatch(node(0), "vat_revoked", "{\"calls\": []}").body()).contains("BadToken", "UNKNOWN");
         assertThat(post(node(0), "never run", "{\"vat\": \"play-0\", \"method\": \"name\"}")
                         .join())

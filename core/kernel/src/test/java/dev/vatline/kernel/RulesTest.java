@@ -19,6 +19,7 @@ import dev.vatline.wire.session.FromClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,7 +99,7 @@ class RulesTest {
         script.on("key", play -> play.act(new Act.Put(play.self(), new byte[play.number()], MESSAGE)));
         script.on("value", play -> play.act(new Act.Save(play.self(), padded("", play.number()))));
         script.on("acts", play -> IntStream.range(0, play.number()).forEach(_ -> play.act(new Act.Cancel(0))));
-        Map.of("key ", Limits.KEY_BYTES, "value ", Limits.VALUE_BYTES, "acts ", Limits.TURN_ACTS)
+        new TreeMap<>(Map.of("key ", Limits.KEY_BYTES, "value ", Limits.VALUE_BYTES, "acts ", Limits.TURN_ACTS))
                 .forEach((word, limit) -> {
                     assertThat(client.ask(ann, word + limit)).isEqualTo(Outcome.Data.NOTHING);
                     assertThat(errorOf(client.ask(ann, word + (limit + 1)))).isEqualTo("TooLarge");

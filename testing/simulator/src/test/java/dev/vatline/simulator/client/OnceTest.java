@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -290,7 +291,7 @@ class OnceTest extends ClientTestBase {
             assertThat(client.await(net(random, areKnown, "ab cd,bc da", "ab cd")))
                     .isOne();
         }
-        Map.of("ad cb,bc da", "ab cd", "ab bc,cd da", "ab cd", "ab cd,bc da", "ad cb", "ab cd", "ab cd")
+        new TreeMap<>(Map.of("ad cb,bc da", "ab cd", "ab bc,cd da", "ab cd", "ab cd,bc da", "ad cb", "ab cd", "ab cd"))
                 .forEach((rounds, agents) ->
                         assertFails(() -> client.await(net(random, areKnown, rounds, agents)), NOT_RUN, "KeyReused"));
         world.skip(Duration.ofDays(2));
