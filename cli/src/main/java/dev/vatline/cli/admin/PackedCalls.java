@@ -6,6 +6,7 @@ import dev.vatline.runtime.service.ServiceContents;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.PlainValues;
 import dev.vatline.values.directory.Order;
+import dev.vatline.values.service.LaneMessages;
 import dev.vatline.wire.Value;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,11 +43,17 @@ final class PackedCalls implements CutReader.Listener {
             return forHost(message);
         }
         String className = classesInServices.get(target);
-        String method = PlainValues.label(message.bytes());
-        if (className == null || ServiceContents.isCallers(className, method)) {
-            return List.of(message);
+        if (className == null) {
+            return inCallOnAnything(message);
         }
-        return ServiceContents.carriesCallers(className, method) ? PlainValues.packedIn(message) : List.of();
+        return ServiceContents.isLane(className) ? LaneMessages.asWritten(message) : ServiceContents.callersIn(message);
+    }
+
+    /** The same, if nothing is known of the target. It may be the promise of a lane or of a service's queue. */
+    static List<Value> inCallOnAnything(Value message) {
+        return ServiceContents.isForAQueue(message)
+                ? ServiceContents.callersIn(message)
+                : LaneMessages.asWritten(message);
     }
 
     List<Value> inRow(long object, String table, Value row) {

@@ -8,6 +8,7 @@ import dev.vatline.kernel.host.CutReader;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.diagnosis.TableKeys;
 import dev.vatline.values.PlainValues;
+import dev.vatline.values.service.LaneMessages;
 import dev.vatline.wire.Value;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -113,7 +114,7 @@ final class SqliteExport implements CutReader.Listener {
 
     @Override
     public void step(long vat, long object, Value message, OptionalLong deadlineMillis) {
-        if (packed.isService(vat)) {
+        if (packed.isService(vat) || LaneMessages.asWritten(message).isEmpty()) {
             return;
         }
         String deadline = deadlineMillis.isPresent()
@@ -156,7 +157,10 @@ final class SqliteExport implements CutReader.Listener {
         List<Value> chain = call.steps().toList().stream().map(Parcel::value).toList();
         packed.inCall(call.target(), chain.getFirst())
                 .forEach(message -> insertMessage(table, Names.show(call.target()), message, firstLabel));
-        chain.stream().skip(1).forEach(message -> insertMessage(table, null, message, laterLabel));
+        chain.stream()
+                .skip(1)
+                .flatMap(message -> PackedCalls.inCallOnAnything(message).stream())
+                .forEach(message -> insertMessage(table, null, message, laterLabel));
     }
 
     private void insertMessage(String table, @Nullable String target, Value message, String label) {

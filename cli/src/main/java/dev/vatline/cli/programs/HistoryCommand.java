@@ -25,13 +25,14 @@ public final class HistoryCommand extends Connected {
 
     @Override
     void run(Client client) {
-        List<Story.Turn> turns = new ArrayList<>();
+        List<Story> pages = new ArrayList<>();
         Optional<Cursor> rest = Optional.empty();
         do {
             Story page = await(client, client.frontDesk().history(key, rest));
-            turns.addAll(page.turns());
+            pages.add(page);
             rest = page.rest();
         } while (rest.isPresent());
+        List<Story.Turn> turns = Story.turnsOf(pages);
         print(
                 Map.of("turns", turns),
                 turns.isEmpty()

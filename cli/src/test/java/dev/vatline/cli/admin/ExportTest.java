@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deadline;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -68,6 +69,8 @@ class ExportTest {
 
         void payOut(long cents);
 
+        void payOutInTime(long cents);
+
         void endow(long cents);
     }
 
@@ -118,6 +121,14 @@ class ExportTest {
             var _ = directory()
                     .service("bank", Exchange.class, "lane " + amount % 3)
                     .exchange(amount, this);
+        }
+
+        @Override
+        public void payOutInTime(long amount) {
+            var _ = Deadline.at(now().plus(Duration.ofDays(1)), () -> {
+                payOut(amount);
+                return true;
+            });
         }
 
         @Override
@@ -372,13 +383,20 @@ class ExportTest {
                         "{'$data':{'$reference':'x'}} {'$data':{'@form':'x'}} {'$data':{'$data':'x'}} {'plain':'x'}");
     }
 
-    @ParameterizedTest(name = "to a service: {0}")
-    @ValueSource(booleans = {true, false})
-    void moneyAddsUpOnItsWayToAServiceOrANewVat(boolean toService) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"service", "service with a deadline", "new vat"})
+    void moneyAddsUpOnItsWayToAServiceOrANewVat(String payee) throws Exception {
         World world = World.plan().nodesPerRegion(1).replicas(1).start();
         Client client = world.client("east");
         client.await(client.frontDesk().createService("bank", ServicePolicy.DEFAULT, Optional.empty()));
-        keepSpending(world, open(world, client), toService ? Purse::payOut : Purse::endow);
+        keepSpending(
+                world,
+                open(world, client),
+                switch (payee) {
+                    case "service" -> Purse::payOut;
+                    case "service with a deadline" -> Purse::payOutInTime;
+                    default -> Purse::endow;
+                });
         Set<String> stages = new TreeSet<>();
 
         for (int cut = 0; cut < 12; cut++) {
@@ -390,7 +408,7 @@ class ExportTest {
             stages.addAll(List.of(ask(file, "SELECT coalesce(group_concat(DISTINCT stage), '') FROM calls")
                     .split(",")));
         }
-        assertThat(stages).contains("link", toService ? "service" : "promise");
+        assertThat(stages).contains("link", payee.startsWith("service") ? "service" : "promise");
     }
 
     private static void keepSpending(World world, List<Purse> purses, ObjLongConsumer<Purse> spend) {

@@ -162,7 +162,7 @@ class EventsIT extends OnThreeNodes {
                             page,
                             null,
                             Files.readString(folder.resolve("auditor.token")).strip()))
-                    .contains("\"holder\":\"ann\"");
+                    .contains("\"holder\":\"ann\"", "\"arguments\":\"[\\\"huge\\\"]\"");
             assertThat(curl(
                             cluster,
                             0,

@@ -2,7 +2,9 @@ package dev.vatline.values;
 
 import dev.vatline.api.Recorded;
 import java.lang.reflect.Executable;
+import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link Recorded} method finds its story's key. */
@@ -40,10 +42,18 @@ public final class RecordedMethod {
     /** Null if the method names none, or its argument has none. */
     public @Nullable String keyIn(@Nullable Object[] arguments) {
         Object first = key.isEmpty() ? null : arguments[0];
-        return Objects.toString(
+        return textOf(
                 first == null || index < 0
                         ? first
-                        : RecordType.of(first.getClass()).components(first)[index],
-                null);
+                        : RecordType.of(first.getClass()).components(first)[index]);
+    }
+
+    /** An upgrade may widen a key to an {@code Optional}, and must not change its story. */
+    private static @Nullable String textOf(@Nullable Object key) {
+        return switch (key) {
+            case Optional<?> optional -> textOf(optional.orElse(null));
+            case byte[] bytes -> HexFormat.of().formatHex(bytes);
+            case null, default -> Objects.toString(key, null);
+        };
     }
 }

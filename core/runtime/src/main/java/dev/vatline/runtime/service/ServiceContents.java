@@ -1,25 +1,30 @@
 package dev.vatline.runtime.service;
 
-import dev.vatline.values.service.LaneName;
-import dev.vatline.values.service.TimedCall;
+import dev.vatline.values.PlainValues;
+import dev.vatline.wire.Value;
+import java.util.List;
 
 /** Where a service's vat has its callers' calls, for one who reads a backup. All else in that vat is its own bookkeeping. */
 public final class ServiceContents {
+    private static final List<String> ACCEPTS = List.of("accept", "acceptFrom", "acceptUntil");
+
     private ServiceContents() {}
 
-    /** Whether a call to an object of this class is a caller's own. */
-    public static boolean isCallers(String className, String method) {
-        return className.equals(Lane.class.getSimpleName())
-                && !method.equals(Service.AnyMethod.BREAK)
-                && !method.equals(Service.AnyMethod.JOIN_KIN)
-                && !method.equals(LaneName.FLUSH)
-                && !method.equals(Lane.RECEIVED)
-                && !method.equals(TimedCall.METHOD);
+    /** Whether callers' own calls go to an object of this class. */
+    public static boolean isLane(String className) {
+        return className.equals(Lane.class.getSimpleName());
     }
 
-    /** Whether it has a caller's call packed among its arguments. */
-    public static boolean carriesCallers(String className, String method) {
-        return isQueue(className) ? method.startsWith("accept") : method.equals(TimedCall.METHOD);
+    /** Whether a message hands a service's queue a packed call. A program has no such value to pass. */
+    public static boolean isForAQueue(Value message) {
+        String method = PlainValues.label(message.bytes());
+        return (ACCEPTS.contains(method) || method.equals("offer"))
+                && PlainValues.packedIn(message).size() == 1;
+    }
+
+    /** The callers' calls that are packed in a message to any other object of a service. */
+    public static List<Value> callersIn(Value message) {
+        return ACCEPTS.contains(PlainValues.label(message.bytes())) ? PlainValues.packedIn(message) : List.of();
     }
 
     /** Whether each row of this table has a caller's call packed in it. */

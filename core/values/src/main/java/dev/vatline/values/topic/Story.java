@@ -3,6 +3,7 @@ package dev.vatline.values.topic;
 import dev.vatline.api.Cursor;
 import dev.vatline.base.Names;
 import dev.vatline.values.PlainValues;
+import dev.vatline.values.service.LaneMessages;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Requester;
 import dev.vatline.wire.TopicEntry;
@@ -12,14 +13,18 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A page of the turns that were recorded under one key, oldest first.
+ * A page of the turns that were recorded under one key. Earlier pages have earlier milliseconds, and {@link #turnsOf} orders each.
  *
  * @param rest present if there are more
  */
 public record Story(Batch entries, Optional<Cursor> rest) {
+    /** The program of a service's vat. */
+    private static final String SERVICE = "*service";
+
     /** How a turn ended. */
     public enum Ending {
         RETURNED,
@@ -53,19 +58,41 @@ public record Story(Batch entries, Optional<Cursor> rest) {
             String version) {}
 
     public List<Turn> turns() {
-        return entries.list().stream().map(Story::turnOf).toList();
+        return turnsOf(List.of(this));
     }
 
-    private static Turn turnOf(TopicEntry entry) {
+    /** Oldest first, and as their programs wrote them. */
+    public static List<Turn> turnsOf(List<Story> pages) {
+        List<TopicEntry> all =
+                pages.stream().flatMap(page -> page.entries.list().stream()).toList();
+        return TurnOrder.sorted(all).stream().flatMap(Story::turnsIn).toList();
+    }
+
+    private static Stream<Turn> turnsIn(TopicEntry entry) {
         TurnNote note = TurnNote.decode(entry.item());
+        if (isMakingALane(note)) {
+            return Stream.empty();
+        }
+        List<Value> messages = note.isMessageWhole() ? LaneMessages.asWritten(note.message()) : List.of(note.message());
+        return messages.stream().map(message -> turnOf(entry, note, message));
+    }
+
+    /** A caller's own method of that name would have gone on. */
+    private static boolean isMakingALane(TurnNote note) {
+        return note.program().equals(SERVICE)
+                && PlainValues.label(note.message().bytes()).equals("lane")
+                && endingOf(note.outcome()) == Ending.RETURNED;
+    }
+
+    private static Turn turnOf(TopicEntry entry, TurnNote note, Value message) {
         Requester requester = Objects.requireNonNull(entry.requester());
         return new Turn(
                 Instant.ofEpochMilli(entry.timeMillis()).toString(),
-                Objects.requireNonNull(requester.story()).depth(),
+                TurnOrder.depthOf(entry),
                 entry.vat(),
-                PlainValues.label(note.message().bytes()),
+                PlainValues.label(message.bytes()),
                 note.isStep(),
-                note.isMessageWhole() ? argumentsOf(note.message()) : null,
+                note.isMessageWhole() ? argumentsOf(message) : null,
                 endingOf(note.outcome()),
                 resultOf(note.outcome()),
                 requester.holder().isEmpty() ? null : requester.holder(),

@@ -13,10 +13,44 @@ import dev.vatline.values.topic.Story;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the console the start of a story. It asks under the reader's own token, so a host checks the right. */
 public final class StoryPage {
-    private record Shown(List<Story.Turn> turns, boolean hasMore) {}
+    /**
+     * Its values are text, since a browser would round long numbers and reorder keys.
+     *
+     * @param result JSON, or a failure's words
+     */
+    private record Line(
+            String time,
+            String vat,
+            String method,
+            @Nullable String arguments,
+            Story.Ending ending,
+            String result,
+            @Nullable String holder,
+            boolean isDirect,
+            String program,
+            String version) {
+        static Line of(Story.Turn turn) {
+            return new Line(
+                    turn.time(),
+                    turn.vat(),
+                    turn.method(),
+                    turn.arguments() == null ? null : JsonValues.write(turn.arguments()),
+                    turn.ending(),
+                    turn.ending() == Story.Ending.FAILED
+                            ? String.valueOf(turn.result())
+                            : JsonValues.write(turn.result()),
+                    turn.holder(),
+                    turn.isDirect(),
+                    turn.program(),
+                    turn.version());
+        }
+    }
+
+    private record Shown(List<Line> turns, boolean hasMore) {}
 
     private StoryPage() {}
 
@@ -38,7 +72,11 @@ public final class StoryPage {
     }
 
     private static HttpReply show(Story story, SharedCall call) {
-        byte[] json = JsonValues.writeLine(new Shown(story.turns(), story.rest().isPresent()), call::hasRoomFor);
+        byte[] json = JsonValues.writeLine(
+                new Shown(
+                        story.turns().stream().map(Line::of).toList(),
+                        story.rest().isPresent()),
+                call::hasRoomFor);
         if (json == null) {
             throw Rejection.noRoomForAnswer();
         }

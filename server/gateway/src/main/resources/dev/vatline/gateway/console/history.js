@@ -6,9 +6,9 @@ import { load } from "./fetched.js";
  * @property {string} time
  * @property {string} vat
  * @property {string} method
- * @property {unknown[] | null} arguments
+ * @property {string | null} arguments
  * @property {"RETURNED" | "WENT_ON" | "FAILED"} ending
- * @property {unknown} result
+ * @property {string} result
  * @property {string | null} holder
  * @property {boolean} isDirect
  * @property {string} program
@@ -29,7 +29,7 @@ function caller({ holder, isDirect }) {
 
 /** @param {Turn} turn */
 function outcome({ ending, result }) {
-  return { RETURNED: JSON.stringify(result), WENT_ON: "goes on", FAILED: `failed: ${result}` }[ending];
+  return { RETURNED: result, WENT_ON: "goes on", FAILED: `failed: ${result}` }[ending];
 }
 
 /** @param {{turns: Turn[], hasMore: boolean}} story */
@@ -43,7 +43,7 @@ function tell({ turns, hasMore }) {
       { title: "Caller", value: caller },
       { title: "Vat", value: (turn) => turn.vat },
       { title: "Method", value: (turn) => turn.method },
-      { title: "Arguments", value: (turn) => (turn.arguments ? JSON.stringify(turn.arguments) : "too large") },
+      { title: "Arguments", value: (turn) => turn.arguments ?? "too large" },
       { title: "Outcome", value: outcome },
       { title: "Program", value: (turn) => `${turn.program} ${turn.version.slice(0, 12)}` },
     ],

@@ -252,14 +252,14 @@ class HistoryTest {
 
     private static List<Turn> story(World world, Client reader, String key) {
         world.settle();
-        List<Turn> turns = new ArrayList<>();
+        List<Story> pages = new ArrayList<>();
         Optional<Cursor> rest = Optional.empty();
         do {
             Story page = reader.await(reader.frontDesk().history(key, rest));
-            turns.addAll(page.turns());
+            pages.add(page);
             rest = page.rest();
         } while (rest.isPresent());
-        return turns;
+        return Story.turnsOf(pages);
     }
 
     private Client holder(Role role) {

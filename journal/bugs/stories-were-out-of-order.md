@@ -1,0 +1,34 @@
+# A story listed a turn before its cause, and changed its values
+
+Found by: independent tests of 0.6.0, and every one of 11 recorded runs with stories.
+
+**How it showed.** In about 20 of 50 payments, `book` came before the step `screened` that had called it. The console showed the account
+370400440532013001 as 370400440532013000. After a key was widened to an `Optional`, later turns were filed under `Optional[p1]`.
+
+**Causes.** The index sorts a millisecond's turns by their depth, and a mark that names a key sets the depth back to zero. The console
+parsed the story's JSON into doubles. A key was whatever `toString` gave.
+
+**Options for the order.**
+
+| Option | Verdict |
+|---|---|
+| Keep the depth at a mark of the same story | It does not order two requests, and a story would stop being followed before the promised 1,000 turns. |
+| File by kernel and serial number | It must wait for a raise, since a repeated entry would get two places. Old stories would stay wrong. |
+| Sort when reading | Chosen. An entry's id has its kernel's serial number, so each kernel's turns are put in their true order, and kernels are merged by depth. |
+
+The node now sends the console its values as text, and a key is the content of an `Optional`.
+
+**Left.** Turns of different kernels still go by those kernels' clocks. The console orders only its one page.
+
+A story still ends at "went on" if no program's turn decides the promise: after `NoSuchVat`, a service's answer, `break` or a resolver
+outside the story. These designs were considered, and none was built:
+
+| Design | Trouble |
+|---|---|
+| The runtime adds a step that waits for the returned promise | The failure would then count as seen, and so go unlisted. Every story would gain lines that its program never wrote. |
+| The kernel notes a call that fails without running, in `Replies.reject`, as an entry of its host | It covers `NoSuchVat` and `VatEnded`. No host has emitted so far, so it must be crossed with retirement. |
+| A service keeps each call's requester, and notes its answer | It needs a table and an act, and so cluster version 7. |
+
+The last two together look right.
+
+**Tests.** `TrueStoriesTest`, whose `aStoryHasAFailureThatNoTurnGave` is expected to fail, and `EventsIT` for the console's text.

@@ -1,0 +1,130 @@
+package dev.vatline.simulator.topic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deadline;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Recorded;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
+import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.topic.Story.Turn;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A story has the turns that its programs wrote, in the order in which they ran. */
+class TrueStoriesTest {
+    interface Screening extends Remote {
+        Promise<Boolean> clear(String account);
+    }
+
+    interface Hub extends Remote {
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        void submit(String reference, Hub ledger);
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        void book(String reference, long number);
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        void amend(Optional<String> reference);
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        Promise<Boolean> screen(String reference, String service);
+    }
+
+    interface HubSteps {
+        void screened(String reference, Hub ledger);
+    }
+
+    static final class Office extends Durable<HubSteps> implements Hub, HubSteps {
+        @Override
+        public void submit(String reference, Hub ledger) {
+            later().screened(reference, ledger);
+        }
+
+        @Override
+        public void screened(String reference, Hub ledger) {
+            LongStream.range(0, 20).forEach(number -> ledger.book(reference, number));
+        }
+
+        @Override
+        public void book(String reference, long number) {}
+
+        @Override
+        public void amend(Optional<String> reference) {}
+
+        @Override
+        public Promise<Boolean> screen(String reference, String service) {
+            return Deadline.at(
+                    now().plusSeconds(60),
+                    () -> directory().service(service, Screening.class, "lane").clear("GB82"));
+        }
+    }
+
+    private final World world = World.plan().regions("east").start();
+    private final Client client = world.client("east");
+    private final Hub hub =
+            client.create("hub", Hub.class, Blueprint.of(Office.class).onKernel(1));
+
+    TrueStoriesTest() {
+        world.carryCallers();
+        world.createService("sanctions", ServicePolicy.DEFAULT);
+        var _ = client.serve("sanctions", Screening.class, _ -> Promise.of(true));
+    }
+
+    @Test
+    void turnsOfOneMillisecondComeAsTheyRan() {
+        hub.submit(
+                "p1",
+                client.await(client.create(
+                        "ledger", Hub.class, Blueprint.of(Office.class).onKernel(1))));
+
+        List<Turn> turns = story("p1");
+
+        assertThat(turns).extracting(Turn::method).startsWith("submit", "screened");
+        assertThat(turns.stream().skip(2).<Object>map(turn -> turn.arguments().getLast()))
+                .containsExactlyElementsOf(LongStream.range(0, 20).boxed().toList());
+    }
+
+    @Test
+    void aCallWithADeadlineIsShownAsItWasWritten() {
+        client.await(hub.screen("p1", "sanctions"));
+
+        assertThat(story("p1"))
+                .extracting(Turn::vat, Turn::method, Turn::arguments)
+                .containsExactly(
+                        tuple("hub", "screen", List.of("p1", "sanctions")),
+                        tuple("sanctions", "clear", List.of("GB82")));
+    }
+
+    @Test
+    void anOptionalKeyIsItsContent() {
+        hub.book("p1", 0);
+        hub.amend(Optional.of("p1"));
+
+        assertThat(story("p1")).extracting(Turn::method).containsExactly("book", "amend");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only programs' turns are noted", withExceptions = AssertionError.class)
+    void aStoryHasAFailureThatNoTurnGave() {
+        Promise<Boolean> result = hub.screen("p1", "nobody");
+        world.runUntil(result::isSettled);
+
+        assertThat(story("p1").getLast().result())
+                .asString()
+                .contains(result.failure().orElseThrow().type());
+    }
+
+    private List<Turn> story(String key) {
+        world.settle();
+        return client.await(client.frontDesk().history(key, Optional.empty())).turns();
+    }
+}
