@@ -22,6 +22,6 @@ A gap of exactly that size lacks no frame, so acknowledgments pass it.
 **Later.** That left five cases, which [skipping by age](../design/skipping-lost-numbers.md) ends from cluster version 6.
 
 The fix also turned a wrong order into an endless wait, which an independent test of it found. If only an abandoned kernel saw the lost commits, the overridden one goes on serving, so nothing strands a call whose fence names a lost frame (`OverriddenFenceTest`).
-`Gate.isLost` could count skipped positions. That is untried: the gate would also have to release what waits when a gap shrinks to a skip, and to strand calls where no kernel has been abandoned.
+Such calls [are now stranded](calls-waited-for-a-skipped-position.md).
 
 **Tests.** `OverriddenPastTest`, from `aLostFrameDoesNotStandIn*` to `aLinksFirstCall*`.

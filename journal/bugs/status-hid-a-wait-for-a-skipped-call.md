@@ -8,6 +8,6 @@ Found by: an independent test of [skipped positions](a-lost-frame-satisfied-a-ne
 
 **Fix.** The receiver reports the link too, while a frame at its gate waits for a skipped position. The report's form is the same.
 
-**Still open.** The calls still wait. Ending that changes what a fence means.
+**Later.** `abandon` now [strands those calls](calls-waited-for-a-skipped-position.md).
 
 **Test.** `OverriddenFenceTest.statusNamesTheLink*`.

@@ -12,9 +12,10 @@ import java.util.stream.IntStream;
 /**
  * What this kernel knows of kernels that an operator has given up.
  *
- * <p>A position is <em>lost</em> if such a kernel gave it out and its frame never came. A frame that follows a lost
- * position, or a stranded one, is <em>stranded</em>. It leaves the gate, but its position never counts as passed in a
- * fence, or the next call would run in the place of one that was rejected.
+ * <p>A position is <em>lost</em> if such a kernel gave it out and its frame never came. After a repair, so is any
+ * that a survivor has {@linkplain Skips skipped}. A frame that follows a lost position, or a stranded one, is
+ * <em>stranded</em>. It leaves the gate, but its position never counts as passed in a fence, or the next call would
+ * run in the place of one that was rejected.
  */
 public final class Abandonments {
     /** How far the repairs for one abandoned kernel have got. The order is that of the stored numbers. */
@@ -104,6 +105,10 @@ public final class Abandonments {
     public boolean isRepaired(int kernel) {
         Stage stage = kernels.peek(kernel, 0);
         return stage != null && stage != Stage.WAITING;
+    }
+
+    boolean isAnyRepaired() {
+        return kernels.size() > 0 && kernels().anyMatch(this::isRepaired);
     }
 
     /** An abandoned kernel that may have relayed a call which is still under way. A stranded position may stand for that call. */

@@ -202,6 +202,9 @@ public final class Gate {
         noteArrival(
                 arrivals.editOrAdd(sender, 0, Arrivals::new), Position.of(sender, first), Position.of(sender, last));
         gaps.addSkip(Position.of(sender, first), Position.of(sender, last));
+        if (abandonments.isAnyRepaired()) {
+            agenda.add(RunQueue.Kind.LOST_POSITIONS, Position.of(sender, first));
+        }
     }
 
     private void noteArrival(Arrivals link, long first, long last) {
@@ -426,6 +429,7 @@ public final class Gate {
     /** From now on, strands the frames that follow what an abandoned kernel never delivered. See {@link #releaseAfterLost}. */
     void giveUpOn(int kernel, boolean hasRelays) {
         abandonments.put(kernel, hasRelays ? Abandonments.Stage.RELAYS_LEFT : Abandonments.Stage.GIVEN_UP);
+        sendersOfAwaitedSkips().forEach(sender -> agenda.add(RunQueue.Kind.LOST_POSITIONS, Position.of(sender, 0)));
         int mostLosses = abandonments.losses() - (abandonments.lostRelay().isPresent() ? 1 : 0);
         obstacles
                 .keys(new Key(relaysOf(mostLosses), 0), new Key(relaysOf(0), 0), Names.MAX_KERNELS)
@@ -452,12 +456,13 @@ public final class Gate {
                 : OptionalLong.of(page.getLast().major() + 1);
     }
 
+    /** A kernel that has seen a skipped position's commit stops its sender. Only an abandoned one can fail to do so. */
     private boolean isLost(long position) {
         int sender = Position.sender(position);
         long sequence = Position.sequence(position);
-        return abandonments.isRepaired(sender)
-                && sequence > 0
-                && (lacks(sender, sequence, sequence) || gaps.isSkipped(position));
+        return sequence > 0
+                && ((abandonments.isRepaired(sender) && lacks(sender, sequence, sequence))
+                        || (gaps.isSkipped(position) && abandonments.isAnyRepaired()));
     }
 
     /** As {@link #passed}, but short of any stranded frame whose sender may not know of that yet. */

@@ -37,6 +37,7 @@ record Relisting(
     /** How often a step that waits for the last repair looks again. */
     static final Duration REPAIR_POLL = Duration.ofSeconds(1);
 
+    private static final long PAST_EVERY_VAT = Long.MAX_VALUE - 1;
     private static final int STEP_ROWS = 100;
     private static final int MOST_PROGRAMS = 10_000;
 
@@ -90,6 +91,9 @@ record Relisting(
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
         parts.addAll(topics.relist(heirs));
+        // These list nothing. A link tells of its skipped positions only with a frame, and calls may wait for one of
+        // those.
+        parts.addAll(hosts.askEveryKernel(host -> host.relistVats(heirs, PAST_EVERY_VAT)));
         for (Table.Row<String, Installation> program :
                 installed.read(installed.all(), MOST_PROGRAMS).rows()) {
             int heir = heirs.get(hosts.shardNumber(program.key()));

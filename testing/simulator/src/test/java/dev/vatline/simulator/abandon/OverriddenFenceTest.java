@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call follows one that its sender has yet to deliver, and the only kernel that saw that commit is abandoned. */
 class OverriddenFenceTest {
@@ -66,9 +65,6 @@ class OverriddenFenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a skipped position neither passes nor counts as lost",
-            withExceptions = AssertionError.class)
     void aCallGetsAnOutcomeIfAnOverrideGivesUpTheCallBeforeIt() {
         overrideTheSender();
         abandonTheKernelBetween();
@@ -80,9 +76,24 @@ class OverriddenFenceTest {
     }
 
     @Test
+    void aCallIsStrandedThoughTheOverriddenKernelHasNothingMoreToSendToItsTarget() {
+        overrideTheSender();
+        target.restart();
+        world.run(A_WHILE);
+        site.amend(new MetadataChange.Abandon(List.of(BETWEEN), ""));
+        site.repair();
+
+        assertThat(world.runUntil(second::isSettled, A_WHILE)).isTrue();
+        assertThat(site.failureOf(second)).isEqualTo("Stranded");
+    }
+
+    @Test
     void statusNamesTheLinkWhileSuchACallWaits() {
         overrideTheSender();
-        abandonTheKernelBetween();
+        target.restart();
+        world.run(A_WHILE);
+        Client late = site.clientOn(SENDER);
+        late.await(lookUp(late, TARGET).another());
         world.run(A_WHILE);
 
         var reports = (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status()));
