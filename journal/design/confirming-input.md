@@ -47,7 +47,7 @@ It passed 1,188 further seeds, and `vatline sim --clocks` passed 100, though its
 
 This was an independent reading, by a model, and it found no fault. It followed a question from the gate to its witnesses, a step of the time to the kernel, a late answer, a stop with packets waiting, and reports after a sleep.
 It suspended no real process. The storm passed its usual seeds and 150 fresh ones. The next, 77300150, missed the storm's limit of 6 s amid many elections in regions of two.
-Its calls were all answered rightly after 8 s, and after 7 s with the gate left open, so the gate is not the cause. Why those elections went on so long was not traced.
+Its calls were all answered rightly after 8 s, and after 7 s with the gate left open, so the gate is not the cause. It was [the client's pause after a redirect](../bugs/a-client-rested-after-a-redirect.md).
 
 It also read two neighbouring changes. A disk that loses over 2 GiB within a second [starts its default quota](../measurements/turns-at-six.md#what-was-kept) up to a second late, which costs no answer.
 A host's turn opens each group of tables once, and `FormatsTest` reads the same tables as before, so it is as strict.

@@ -270,7 +270,7 @@ final class SessionConnection implements Connection.Listener {
                 if (isServed && named != null) {
                     pulse.expectCrowd();
                 }
-                lost("it does not lead kernel " + route.kernel());
+                lost("it does not lead kernel " + route.kernel(), named != null && !isSuspect(named));
             }
             case FromNode.Refused(FromNode.Cause cause, String reason) -> {
                 if (isFinal(cause)) {
@@ -334,6 +334,10 @@ final class SessionConnection implements Connection.Listener {
     }
 
     private void lost(String reason) {
+        lost(reason, false);
+    }
+
+    private void lost(String reason, boolean knowsLeader) {
         trouble = address + ": " + reason;
         LOG.debug("Lost the connection to {}", trouble);
         found.lost(route.key(), address);
@@ -341,15 +345,15 @@ final class SessionConnection implements Connection.Listener {
         hangUp();
         givesWay = isInCrowd;
         long extraNanos = isInCrowd ? environment.random().nextLong(pulse.crowdNanos(), 2 * pulse.crowdNanos()) : 0;
-        retry = environment.loop().schedule(retryDelayNanos() + extraNanos, this::dial);
+        retry = environment.loop().schedule(retryDelayNanos(knowsLeader) + extraNanos, this::dial);
     }
 
-    /** Retries are quick for as long as a failover takes. After that they slow down, in step with the trouble's age. */
-    private long retryDelayNanos() {
+    /** Retries are quick for as long as a failover takes. After that they slow down, in step with the trouble's age, until a leader is named. */
+    private long retryDelayNanos(boolean knowsLeader) {
         long nowNanos = environment.loop().steadyNanos();
         troubledSinceNanos = failures == 0 ? nowNanos : troubledSinceNanos;
         long quickNanos = Math.min(RETRY_STEP_NANOS * failures++, QUICK_RETRY_NANOS);
         long longestNanos = Math.clamp((nowNanos - troubledSinceNanos) / 4, quickNanos, SLOWEST_RETRY_NANOS);
-        return Backoff.jittered(longestNanos, environment.random());
+        return Backoff.jittered(knowsLeader ? quickNanos : longestNanos, environment.random());
     }
 }

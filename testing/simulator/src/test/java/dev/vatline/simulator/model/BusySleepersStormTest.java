@@ -86,6 +86,12 @@ class BusySleepersStormTest {
                 .isEmpty();
     }
 
+    /** Regions are 131 ms apart, and the lead comes home while the client is dialling the deputy. */
+    @Test
+    void aClientThatHasLongSoughtItsLeaderFollowsARedirectAtOnce() {
+        assertThat(new Storm().apply(77_300_150)).isFalse();
+    }
+
     @Test
     void theStormCatchesAPacketThatGoesInWithNoAnswerAndNoDoubt() throws ReflectiveOperationException {
         LongFunction<Boolean> isStale = new Ablation(
