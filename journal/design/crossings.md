@@ -46,6 +46,8 @@ A busy client therefore still waits. The kernel could name the earlier events' p
 
 ## Hints
 
+Release 0.7.0 [has none](../bugs/a-stale-hint-spent-a-key.md), since one could cost a POST its key.
+
 A host remembers for a minute which kernel has a name's vat, and that vat's first object. It sends a POST's lookup to that kernel's host, which gives the object only if it is there, in a vat of that name that has not begun to end.
 Otherwise it passes the lookup to the name's shard. A name is freed only after its vat has ended, so a stale hint costs time and never reaches the wrong vat. Hints are not saved, so a new leader or a restored cluster has none.
 

@@ -104,10 +104,8 @@ interface Calls {
 
     /** They need cluster version 6. */
     interface OfWhereabouts {
-        /** At the name's shard. It is empty unless a hint would help. */
         Promise<Optional<Whereabouts.Place>> placeOf(String name);
 
-        /** At the kernel of a hint. If that is stale, the name's shard answers. */
         Remote findHere(String name, long root);
     }
 

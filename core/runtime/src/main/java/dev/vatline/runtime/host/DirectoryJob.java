@@ -21,7 +21,7 @@ record DirectoryJob(
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
             new Parts.Maker<>(HeldOrders.class, parts -> shard(parts).held()),
-            new Parts.Maker<>(Whereabouts.class, DirectoryJob::whereabouts),
+            new Parts.Maker<>(Whereabouts.class, parts -> new Whereabouts(parts.hosts)),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
             new Parts.Maker<>(OldLanes.class, DirectoryJob::oldLanes),
@@ -32,10 +32,6 @@ record DirectoryJob(
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Shard(
                 job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldOrders, job.queuedEnds, parts.hosts);
-    }
-
-    private static Whereabouts whereabouts(Parts parts) {
-        return new Whereabouts(parts.of(DirectoryJob.class).vats, parts.hosts);
     }
 
     private static Neighbours neighbourhood(Parts parts) {

@@ -47,7 +47,8 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
                 taken.add(new Taken(each.key, Optional.empty(), Optional.of(refusal)));
             } else if (keys.isNew(each.key)) {
                 keys.useKey(each.key);
-                Remote vat = vats.computeIfAbsent(post.vat(), name -> Whereabouts.find(name, hosts));
+                Remote vat = vats.computeIfAbsent(
+                        post.vat(), name -> hosts.shardOf(name).find(name, Reach.UNLIMITED));
                 results.add(keys.start(each.key, post.fingerprint(), vat, post.messages())
                         .result());
                 taken.add(new Taken(each.key, Optional.empty(), Optional.empty()));

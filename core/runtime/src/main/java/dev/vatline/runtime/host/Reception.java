@@ -64,8 +64,7 @@ record Reception(
 
     @Override
     public Remote lookupUnordered(String name) {
-        var _ = shardToLookUp(name);
-        return hosts.has(name) ? ownShard.find(name, Reach.UNLIMITED) : Whereabouts.find(name, hosts);
+        return shardToLookUp(name).find(name, Reach.UNLIMITED);
     }
 
     @Override

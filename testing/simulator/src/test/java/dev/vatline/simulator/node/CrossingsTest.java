@@ -119,8 +119,8 @@ class CrossingsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"EAST, WEST, EAST, 2", "WEST, SOUTH, EAST, 4", "WEST, SOUTH, WEST, 2", "WEST, EAST, SOUTH, 4"})
-    void aKeyedPostLeavesOutTheShardOfANameThatItsHostHasMet(Region ofVat, Region ofName, Region ofKey, int crossings) {
+    @CsvSource({"EAST, WEST, EAST, 4", "WEST, SOUTH, EAST, 5", "WEST, SOUTH, WEST, 4", "WEST, EAST, SOUTH, 5"})
+    void aKeyedPostAlsoGoesByWayOfTheNamesShard(Region ofVat, Region ofName, Region ofKey, int crossings) {
         String name = nameIn(ofName, "till");
         create(name, ofVat);
 
@@ -129,13 +129,13 @@ class CrossingsTest {
 
     /** Taking its ticket comes first, and is one commit. */
     @ParameterizedTest
-    @CsvSource({"EAST, EAST", "EAST, WEST", "WEST, EAST", "WEST, WEST", "WEST, SOUTH"})
-    void theCallOfAPostWithNoKeyCrossesTwice(Region ofVat, Region ofName) {
+    @CsvSource({"EAST, EAST, 2", "EAST, WEST, 4", "WEST, EAST, 2", "WEST, WEST, 2", "WEST, SOUTH, 3"})
+    void theCallOfAPostWithNoKeyCrossesAsOftenAsACallOnALookup(Region ofVat, Region ofName, int crossings) {
         String name = nameIn(ofName, "till");
         create(name, ofVat);
 
         assertThat(crossingsOf(() -> world.await(new Posts(client, 0).sendWithoutKey(name, "pay"))))
-                .isEqualTo(2);
+                .isEqualTo(crossings);
     }
 
     private Object postWithKey(String vat, Region ofKey) {

@@ -55,11 +55,6 @@ class ServiceRunsTest {
     }
 
     @Test
-    void theRunsFailIfAKernelTakesAHintToAVatThatHasEnded() throws ReflectiveOperationException {
-        assertCaught("kernel.vat.TurnView", "takeRoot", code -> code.iconst_1().ireturn(), "a POST to a reused name");
-    }
-
-    @Test
     void theRunsFailIfARepeatInABatchIsTakenForNew() throws ReflectiveOperationException {
         assertCaught("runtime.host.KeyedCalls", "isNew", code -> code.iconst_1().ireturn(), "a keyed POST got");
     }

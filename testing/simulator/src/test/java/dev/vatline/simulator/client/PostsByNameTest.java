@@ -7,9 +7,11 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.runtime.Topology;
 import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.values.directory.Move;
@@ -22,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A host in the east has met a name whose shard is in the south, and whose vat is in the west. */
-class HintsTest {
+class PostsByNameTest {
     private static final int WEST = 4;
     private static final int SOUTH = 7;
 
@@ -46,24 +48,13 @@ class HintsTest {
     private final World world = World.plan().start();
     private final Client client =
             world.clientProcess("port", "east", options -> options.onKernel(0)).client();
-    private final String name = IntStream.iterate(0, number -> number + 1)
-            .mapToObj(number -> "vat-" + number)
-            .filter(each -> Topology.hash(each) % world.kernelIds().size() == SOUTH)
-            .findFirst()
-            .orElseThrow();
+    private final String name = nameInShard("vat-", SOUTH);
 
     @BeforeEach
     void meetTheName() {
         create("first", WEST);
         assertThat(post()).isEqualTo("first");
         world.settle();
-    }
-
-    @Test
-    void aPostNeedsNoShard() {
-        var _ = world.isolate("south");
-
-        assertThat(post()).isEqualTo("first");
     }
 
     @Test
@@ -93,9 +84,9 @@ class HintsTest {
     }
 
     @Test
-    void aMinuteAfterAMoveAPostDoesNotNeedTheOldKernel() {
+    void aPostDoesNotNeedTheKernelThatItsVatHasJustLeft() {
         move(1);
-        world.run(Duration.ofMinutes(1));
+        world.settle();
         var _ = world.isolate("west");
 
         assertThat(post()).isEqualTo("first");
@@ -123,17 +114,29 @@ class HintsTest {
     }
 
     @Test
-    void aPostThatWentToTheOldKernelWaitsUntilThatIsBack() {
+    void aKeyedPostRunsThoughTheKernelThatItsVatHasJustLeftIsLostBeforeItsRetry() {
         move(1);
         world.run(Duration.ofSeconds(10));
-        var cut = world.isolate("west");
-        var answer = new Posts(client, 0).sendWithoutKey(name, "label");
-        world.run(Duration.ofMinutes(2));
-        assertThat(answer).isNotDone();
-        assertThat(post()).isEqualTo("first");
-        cut.mend();
+        var _ = world.isolate("west");
+        Posts port = new Posts(client, 0);
+        var post = port.of(nameInShard("key-", 0), name, "label");
+        var _ = port.send(post);
+        world.run(Duration.ofSeconds(5));
+        SimulatedSalvage tools = new SimulatedSalvage(world, "east");
+        while (!(tools.abandon("west") instanceof AdminReply.Done)) {
+            world.run(Duration.ofSeconds(1));
+        }
+        tools.start().run(false);
 
-        assertThat(world.await(answer)).isEqualTo("first");
+        assertThat(world.await(port.send(post))).isEqualTo("first");
+    }
+
+    private String nameInShard(String prefix, int shard) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> prefix + number)
+                .filter(each -> Topology.hash(each) % world.kernelIds().size() == shard)
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<Host> hostsIn(String region) {
