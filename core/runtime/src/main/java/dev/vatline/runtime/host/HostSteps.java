@@ -26,6 +26,7 @@ interface HostSteps
                 Steps.OfCallerSwitch,
                 Steps.OfSubscriptions,
                 Steps.OfTopicFeeder,
+                Steps.OfUnfiledTurns,
                 Steps.OfHistoryIndex,
                 Steps.OfRegistry,
                 Steps.OfRounds,

@@ -19,13 +19,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Gives one kernel's entries to each subscriber's service, one batch at a time. A position moves only when its batch has been answered,
  * so a subscriber never gets an entry before all earlier ones. A vat can arrive before the list of subscribers by which its older
  * entries were deleted. Nothing is sent until that list is here, since a subscriber that it drops would get a gap.
  */
-record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
+record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts hosts)
+        implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
     /** For each of a topic's subscribers, the id of its batch that is under way, or {@link #IDLE}. */
     record Readers(Map<String, Long> batches, long edition) {}
 
@@ -89,7 +91,7 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
                 parts.add(hosts.at(heir)
                         .inheritTopic(
                                 topic.key(),
-                                Set.copyOf(topic.value().batches.keySet()),
+                                new TreeSet<>(topic.value().batches.keySet()),
                                 hosts.ownKernel(),
                                 topic.value().edition));
             }
@@ -146,7 +148,7 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
 
     private Promise<?> deliver(String topic, String subscriber, List<TopicEntry> entries) {
         if (topic.equals(TurnNote.TOPIC)) {
-            return HistoryIndex.file(entries, hosts);
+            return unfiled.file(entries);
         }
         Batch batch = Batch.of(topic, entries);
         Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());
