@@ -30,6 +30,18 @@ class SimCommandTest {
         assertThat(output.toString()).contains("--runs must be at least 1", "--nodes must be from 1 to 1000");
     }
 
+    @Test
+    void anOptionChangesTheRunOrIsRefused() {
+        assertThat(run("sim", "--runs", "1", "--seed", "3", "--abandon", "--json"))
+                .isZero();
+        assertThat(run("sim", "--runs", "1", "--seed", "3", "--abandon", "--services", "--json"))
+                .isZero();
+        assertThat(output.toString().lines().distinct()).hasSize(2);
+
+        assertThat(run("sim", "--clocks", "--crossed")).isNotZero();
+        assertThat(run("sim", "--abandon", "--spread", "--replicas", "6")).isNotZero();
+    }
+
     private int run(String... arguments) {
         PrintWriter writer = new PrintWriter(output, true);
         return Main.commandLine().setOut(writer).setErr(writer).execute(arguments);

@@ -3,6 +3,7 @@ package dev.vatline.cli.sim;
 import dev.vatline.cli.Json;
 import dev.vatline.cli.Usage;
 import dev.vatline.oracle.Story;
+import dev.vatline.simulator.random.Mix;
 import dev.vatline.simulator.random.RandomRun;
 import dev.vatline.simulator.random.Setting;
 import dev.vatline.simulator.random.Tally;
@@ -10,7 +11,6 @@ import dev.vatline.simulator.random.Verdict;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,10 +26,6 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SimCommand implements Callable<Integer> {
     private static final int MOST_NODES = 1000;
-    private static final int PAUSES_EVERY = 8;
-    private static final int VERSIONS_EVERY = 6;
-    private static final int SHARING_EVERY = 8;
-    private static final int SERVICES_EVERY = 3;
     private static final int MOST_EXPLAINED = 5;
 
     private record Summary(long runs, long deliveries, long faults, long violations, List<Long> failedSeeds) {}
@@ -78,8 +74,14 @@ public final class SimCommand implements Callable<Integer> {
 
     @Option(
             names = "--services",
-            description = "Call a service and send keyed POSTs in every run that can, and not only in some.")
+            description = "Use services, lanes, topics and keyed POSTs in every run, and not only in some.")
     private boolean services;
+
+    @Option(
+            names = "--crossed",
+            description =
+                    "Use many features in every run, which also abandons kernels, restores a backup, cuts connections or raises the version.")
+    private boolean crossed;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
@@ -110,8 +112,10 @@ public final class SimCommand implements Callable<Integer> {
                 spec, replicas == null || replicas == 6, "--replicas must be 6: without it, the seed picks 1 or 3");
         Usage.require(
                 spec,
-                replicas == null || !(spread || gathered || abandon || clocks || nodes != null),
+                replicas == null || !(spread || gathered || clocks || nodes != null),
                 "--replicas chooses its own cluster");
+        Usage.require(
+                spec, !crossed || !(clocks || services), "--crossed chooses its own features, and disturbs no clocks");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -130,7 +134,8 @@ public final class SimCommand implements Callable<Integer> {
                             + (replicas == null ? "" : " --replicas " + replicas)
                             + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : "")
-                            + (services ? " --services" : ""),
+                            + (services ? " --services" : "")
+                            + (crossed ? " --crossed" : ""),
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -152,25 +157,20 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Setting setting(long ofSeed) {
-        if (clocks) {
-            return moves ? Setting.disturbingClocks(ofSeed).withMoves() : Setting.disturbingClocks(ofSeed);
-        }
-        if (abandon) {
-            return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
-        }
-        Setting setting = cluster(ofSeed).withWideningMap();
-        setting = new SplittableRandom(ofSeed * 89).nextBoolean() ? setting.withArchive() : setting;
-        setting = new SplittableRandom(ofSeed * 103).nextInt(VERSIONS_EVERY) == 0 ? setting.withVersions() : setting;
-        setting = new SplittableRandom(ofSeed * 131).nextInt(SHARING_EVERY) == 0 ? setting.withSharing() : setting;
-        setting = services || new SplittableRandom(ofSeed).nextInt(SERVICES_EVERY) == 0
-                ? setting.withEvents().withLanes().withServices()
-                : setting;
-        setting = new SplittableRandom(ofSeed * 97).nextInt(PAUSES_EVERY) == 0 ? setting.withPause() : setting;
+        Setting setting = cluster(ofSeed);
+        setting = services ? setting.withEvents().withLanes().withServices() : setting;
+        setting = crossed ? Mix.crossed(setting) : Mix.usual(setting);
         return moves ? setting.withMoves() : setting;
     }
 
     private Setting cluster(long ofSeed) {
-        if (replicas != null) {
+        if (clocks) {
+            return Setting.disturbingClocks(ofSeed);
+        } else if (abandon && replicas != null) {
+            return Setting.abandoningSix(ofSeed);
+        } else if (abandon) {
+            return spread || gathered ? Setting.abandoningSpread(ofSeed) : Setting.abandoning(ofSeed);
+        } else if (replicas != null) {
             return Setting.withSixReplicas(ofSeed);
         } else if (gathered) {
             return Setting.gathered(ofSeed);

@@ -275,6 +275,11 @@ public final class World {
         return found;
     }
 
+    /** Every client's process, in the order in which they were made. */
+    public List<SimulatedClient> clients() {
+        return fleet.clients();
+    }
+
     /** The machines of all nodes and clients. */
     public List<Host> hosts() {
         return Stream.concat(

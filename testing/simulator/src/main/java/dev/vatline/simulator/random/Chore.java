@@ -25,7 +25,7 @@ public enum Chore {
     SURVEY,
     /** Changes the placement, if the cluster can have either. */
     CONVERT,
-    /** Loses nodes for good, and abandons their kernels. It goes only with {@link #MOVE_VATS}, {@link #GO_ON} and {@link #GATHER}. */
+    /** Loses nodes for good, and abandons their kernels. No chore that changes the nodes goes with it. */
     ABANDON,
     /** Around each loss, keeps moving, making and ending vats. Adds a node after the repairs, and may then lose another region. */
     GO_ON,
@@ -56,5 +56,11 @@ public enum Chore {
     /** Runs {@link LaneTraffic} beside the programs. */
     BREAK_LANES,
     /** Runs {@link SharingTraffic} beside the programs. */
-    SHARE
+    SHARE,
+    /** Runs {@link HotVats} beside the programs, and has the balancer act within seconds. */
+    BALANCE,
+    /** Gives connections a hard cap of a few messages. */
+    CUT,
+    /** Plays a {@link BystanderRun} after the programs. */
+    STAND_BY
 }

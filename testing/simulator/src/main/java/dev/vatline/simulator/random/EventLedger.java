@@ -27,6 +27,7 @@ final class EventLedger {
     private final Map<String, Set<String>> owed = new HashMap<>();
 
     private final Set<String> endedEarly = new TreeSet<>();
+    private final Set<String> lost = new TreeSet<>();
     private final List<String> keys = new ArrayList<>();
     private final List<Line> confirmed = new ArrayList<>();
     private final Map<Place, Event<Line>> firsts = new HashMap<>();
@@ -48,6 +49,11 @@ final class EventLedger {
     /** For a vat that is ended while requests may be under way. */
     void ending(String vat) {
         endedEarly.add(vat);
+    }
+
+    /** For a vat whose unread entries may have gone with its kernel. */
+    void lost(String vat) {
+        lost.add(vat);
     }
 
     void asked(String key, boolean isUndone) {
@@ -92,7 +98,7 @@ final class EventLedger {
             ran.add("both");
         }
         require(methods.containsAll(ran), "lacks some of " + ran + " in its history", turns);
-        require(Set.copyOf(methods).size() == methods.size(), "repeats a turn in its history", turns);
+        checkNoRepeat(turns);
         for (Story.Turn turn : turns) {
             // A message that waited for its object when its vat ended is recorded as failed, and had no effect.
             boolean wasCutOff = endedEarly.contains(turn.vat())
@@ -111,6 +117,14 @@ final class EventLedger {
         }
     }
 
+    /** This much holds after a loss too. */
+    void checkNoRepeat(List<Story.Turn> turns) {
+        require(
+                turns.stream().map(Story.Turn::method).distinct().count() == turns.size(),
+                "repeats a turn in its history",
+                turns);
+    }
+
     /** The turn that emitted an entry is recorded with the jar that did so. */
     private void checkVersion(Line line, List<Story.Turn> turns) {
         String digest = Jar.digest(EmitterJars.of(line.version()));
@@ -127,7 +141,7 @@ final class EventLedger {
             received.values().forEach(others -> all.addAll(others.values()));
             for (Line line : all) {
                 require(
-                        !isOwed(subscriber, line) || line.equals(got.get(placeOf(line))),
+                        !isOwed(subscriber, line) || lost.contains(line.vat()) || line.equals(got.get(placeOf(line))),
                         "never reached " + subscriber,
                         line);
             }

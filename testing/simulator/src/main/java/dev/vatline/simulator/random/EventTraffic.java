@@ -3,7 +3,6 @@ package dev.vatline.simulator.random;
 import dev.vatline.api.Event;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.turn.Lag;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
@@ -16,6 +15,7 @@ import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.topic.Story;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,12 +26,11 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Keyed requests make vats emit, while those move, end and are upgraded, and while subscribers fail, crash, come late and go.
  * In a run that raises the cluster's version, the vats are from before the raise, and all this begins as soon as their upgrade is taken.
  */
-final class EventTraffic {
+final class EventTraffic implements Traffic {
     /** A host has a timer for as long as it keeps any story. */
     static final Duration UNTIL_SWEPT = Duration.ofHours(26);
 
@@ -40,8 +39,9 @@ final class EventTraffic {
     private static final List<String> VATS = List.of("emitter-0", "emitter-1", "emitter-2");
     private static final List<String> SUBSCRIBERS = List.of("steady", "slow", "late");
     private static final int MOST_ACTS = 90;
-    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    private static final List<String> REFUSALS = List.of("version 6", "repeat this", "has finished");
 
+    private final Scene scene;
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
@@ -55,11 +55,13 @@ final class EventTraffic {
     private int acts;
     private boolean isFinishing;
 
-    EventTraffic(World world, Setting setting, UnaryOperator<ClientOptions> options) {
-        this.world = world;
+    EventTraffic(Scene scene) {
+        this.scene = scene;
+        world = scene.world();
+        Setting setting = scene.setting();
         dice = new SplittableRandom(setting.seed() * 97);
         kernels = world.kernelIds();
-        client = world.clientProcess("emitting", "east", options).client();
+        client = scene.nearClient("emitting").client();
         client.await(
                 client.frontDesk().deploy(EmitterJars.PROGRAM, EmitterJars.of(0), Intent.DEPLOY, Optional.empty()));
         VATS.forEach(name -> vats.add(client.await(client.create(name, Emitter.class, EmitterJars.SILENT))));
@@ -69,9 +71,7 @@ final class EventTraffic {
                     ServicePolicy.DEFAULT
                             .withDelays(Duration.ofMillis(10), Duration.ofSeconds(1))
                             .withAttempts(dice.nextBoolean() ? 2 : null));
-            readers.put(
-                    subscriber,
-                    world.clientProcess(subscriber, setting.regionNames().getLast(), options));
+            readers.put(subscriber, scene.farClient(subscriber));
             read(subscriber);
         }
         isReady = onceRaised(() -> upgradeTo(1))
@@ -81,7 +81,8 @@ final class EventTraffic {
         }
     }
 
-    void start() {
+    @Override
+    public void start() {
         unfinished.add(isReady.thenRun(this::actSoon));
     }
 
@@ -98,8 +99,7 @@ final class EventTraffic {
             if (error == null) {
                 done.complete(null);
             } else if (answer.failure()
-                    .filter(it ->
-                            it.message().contains("version 6") || it.message().contains("repeat this"))
+                    .filter(it -> REFUSALS.stream().anyMatch(it.message()::contains))
                     .isPresent()) {
                 world.after(Duration.ofMillis(50), () -> {
                     var _ = onceRaised(request).whenComplete((_, later) -> {
@@ -118,43 +118,100 @@ final class EventTraffic {
                 .deploy(EmitterJars.PROGRAM, EmitterJars.of(version), Intent.UPGRADE, Optional.empty());
     }
 
-    /** Comes once the world has healed, and leaves no vat, client or entry behind. */
-    void finish() {
-        world.await(isReady);
-        // The raise may have come only after the faults.
-        var _ = world.runUntil(() -> acts >= MOST_ACTS / 3, PATIENCE);
+    @Override
+    public void finish() {
+        boolean hasLosses = Excuses.of(scene.setting()).areAny();
+        // The raise may have come only after the faults, and a loss may have failed what followed it.
+        world.runUntil(isReady::isDone);
+        if (!hasLosses) {
+            world.await(isReady);
+        }
+        var _ = world.runUntil(
+                () -> acts >= MOST_ACTS / 3 || client.ended().isDone() || isReady.isCompletedExceptionally(),
+                Inspector.PATIENCE);
         isFinishing = true;
-        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
+        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), Inspector.PATIENCE)) {
             throw world.failure("a request that emits has no answer");
         }
-        world.await(upgrade);
-        for (String vat : VATS) {
-            world.await(client.future(client.end(vat)).handle((_, _) -> vat));
+        try (Inspector inspector = scene.inspector("event")) {
+            if (hasLosses) {
+                replaceReaders(inspector);
+            } else {
+                world.await(upgrade);
+            }
+            drain(inspector);
+            for (String key : ledger.keys()) {
+                List<Story.Turn> turns = inspector
+                        .await(inspector.client.frontDesk().history(key, Optional.empty()))
+                        .turns();
+                if (hasLosses) {
+                    ledger.checkNoRepeat(turns);
+                } else {
+                    ledger.checkStory(key, turns);
+                }
+            }
+            List<String> violations = ledger.violations();
+            if (!violations.isEmpty()) {
+                throw world.failure("a topic broke its promise: " + violations.getFirst());
+            }
+            SUBSCRIBERS.forEach(subscriber -> scene.close(reader(subscriber).client()));
+            endAll(inspector);
         }
-        long deadlineNanos = world.nowNanos() + PATIENCE.toNanos();
-        do {
-            world.run(Duration.ofSeconds(2));
-            world.settle();
-        } while (!lags().isEmpty() && world.nowNanos() < deadlineNanos);
-        for (String key : ledger.keys()) {
-            ledger.checkStory(
-                    key,
-                    client.await(client.frontDesk().history(key, Optional.empty()), PATIENCE)
-                            .turns());
-        }
-        List<String> violations = ledger.violations();
-        if (!lags().isEmpty() || !violations.isEmpty()) {
-            throw world.failure(
-                    "a topic broke its promise: " + (violations.isEmpty() ? lags() : violations.getFirst()));
-        }
-        SUBSCRIBERS.forEach(subscriber -> reader(subscriber).client().close());
-        SUBSCRIBERS.forEach(subscriber -> client.await(client.end(subscriber), PATIENCE));
-        client.close();
-        // A run comes to rest only once its stories have been swept.
-        var _ = world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Retain(1))));
+        scene.close(client);
     }
 
-    private List<Lag> lags() {
+    /** A subscriber must get each vat's remaining entries in order, and with no gap. */
+    @Override
+    public void finishIn(Inspector restored) {
+        List<String> gaps = new ArrayList<>();
+        for (String subscriber : SUBSCRIBERS) {
+            Map<String, Long> latest = new HashMap<>();
+            var _ = restored.newClient().subscribe(subscriber, Line.class, events -> {
+                for (Event<Line> event : events) {
+                    if (event.number() > latest.getOrDefault(event.vat(), event.number()) + 1) {
+                        gaps.add(event + " followed " + latest + " to " + subscriber);
+                    }
+                    latest.merge(event.vat(), event.number(), Math::max);
+                }
+            });
+        }
+        drain(restored);
+        if (!gaps.isEmpty()) {
+            throw restored.world.failure("a topic broke its promise after a restore: " + gaps.getFirst());
+        }
+        endAll(restored);
+    }
+
+    /** Does what the manual says after a loss. The surviving vats' entries are then owed as before. */
+    private void replaceReaders(Inspector inspector) {
+        VATS.stream().filter(vat -> !inspector.has(vat)).forEach(ledger::lost);
+        for (String subscriber : SUBSCRIBERS) {
+            scene.close(reader(subscriber).client());
+            if (!inspector.has(subscriber)) {
+                world.createService(subscriber, ServicePolicy.DEFAULT);
+            }
+            read(subscriber, inspector.newClient());
+        }
+    }
+
+    /** Ends the vats, and waits until all their entries have been read. One of them may have ended already. */
+    private static void drain(Inspector inspector) {
+        World world = inspector.world;
+        for (String vat : VATS) {
+            world.await(inspector.client.future(inspector.client.end(vat)).handle((_, _) -> vat));
+        }
+        inspector.demand(() -> lags(world).isEmpty(), () -> "a topic broke its promise: " + lags(world));
+    }
+
+    private static void endAll(Inspector inspector) {
+        inspector.end(SUBSCRIBERS);
+        // A run comes to rest only once its stories have been swept.
+        var _ = inspector.world.await(
+                inspector.world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Retain(1))));
+    }
+
+    private static List<Lag> lags(World world) {
+        world.settle();
         return world.kernelIds().stream()
                 .flatMap(kernel -> world.kernel(kernel).workload(1).lags().orElse(List.of()).stream())
                 .filter(lag -> lag.entries() > 0)
@@ -162,8 +219,8 @@ final class EventTraffic {
     }
 
     private void actSoon() {
-        world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(150)), () -> {
-            if (!isFinishing && acts < MOST_ACTS) {
+        scene.soon(dice, 150, () -> {
+            if (!isFinishing && acts < MOST_ACTS && !client.ended().isDone()) {
                 act(acts++);
                 actSoon();
             }
@@ -209,8 +266,12 @@ final class EventTraffic {
     }
 
     private void read(String subscriber) {
+        read(subscriber, reader(subscriber).client());
+    }
+
+    private void read(String subscriber, Client reader) {
         int failsOneIn = subscriber.equals("slow") ? 2 : 10;
-        var _ = reader(subscriber).client().subscribe(subscriber, Line.class, events -> {
+        var _ = reader.subscribe(subscriber, Line.class, events -> {
             boolean fails = !isFinishing && dice.nextInt(failsOneIn) == 0;
             for (Event<Line> event : events.subList(0, fails ? dice.nextInt(events.size()) : events.size())) {
                 ledger.received(subscriber, event);

@@ -71,9 +71,13 @@ final class LostNodes {
                 .toList();
     }
 
-    /** Comes among the faults, and ends them. */
-    void play() {
+    /** Comes among the faults, and ends them. It runs {@code justBefore} before the first loss. */
+    void play(Runnable justBefore) {
         for (Loss loss : lost) {
+            awaitSoundReplicas();
+            if (loss.equals(lost.getFirst())) {
+                justBefore.run();
+            }
             abandon(loss);
             breakSome();
             if (goesOn && dice.nextInt(3) == 0) {
@@ -224,7 +228,7 @@ final class LostNodes {
         repairedMillis = Long.MAX_VALUE;
     }
 
-    private void abandon(Loss loss) {
+    private void awaitSoundReplicas() {
         if (setting.replicas() > 1) {
             // The map outlives a region only if its other two replicas are sound.
             world.heal();
@@ -239,6 +243,9 @@ final class LostNodes {
             }
             bugs.setActive(hasBugs);
         }
+    }
+
+    private void abandon(Loss loss) {
         loss.strike();
         endRepairedSpan(world.now().toEpochMilli());
         firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());

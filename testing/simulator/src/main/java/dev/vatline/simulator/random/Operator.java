@@ -42,7 +42,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +64,16 @@ final class Operator {
     private static final Duration CALMING = Duration.ofSeconds(30);
     private static final Duration RESTARTING = Duration.ofSeconds(30);
 
+    private static final int LONGEST_LEAD_MILLIS = 2500;
+    static final List<Map.Entry<Chore, Function<Scene, Traffic>>> TRAFFIC = List.of(
+            Map.entry(Chore.CALL_SERVICE, ServiceTraffic::new),
+            Map.entry(Chore.POST_WITH_KEYS, KeyedPosts::new),
+            Map.entry(Chore.BREAK_LANES, NarrowLanes::new),
+            Map.entry(Chore.EMIT, EventTraffic::new),
+            Map.entry(Chore.UPGRADE, VersionTraffic::new),
+            Map.entry(Chore.SHARE, SharingTraffic::new),
+            Map.entry(Chore.BALANCE, HotVats::new));
+
     /** Where sessions and the {@link Outsider#REGISTRAR} outlive every loss. */
     final int safeKernel;
 
@@ -69,17 +81,13 @@ final class Operator {
     private final Setting setting;
     private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
+    private final List<Traffic> traffic = new ArrayList<>();
     private @Nullable SimulatedNode returning;
     private CompletableFuture<?> zoned = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> growth = CompletableFuture.completedFuture(null);
     private @Nullable VatMover mover;
     private @Nullable Landlord landlord;
-    private @Nullable ServiceTraffic traffic;
-    private @Nullable SharingTraffic sharing;
-    private @Nullable KeyedPosts posts;
-    private @Nullable EventTraffic events;
-    private @Nullable VersionTraffic versions;
-    private @Nullable LaneTraffic lanes;
+    private @Nullable CompletableFuture<Void> raised;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -112,12 +120,10 @@ final class Operator {
                     world.clientProcess("landlord", "east", this::configure).client(),
                     setting.seed());
         }
-        traffic = has(Chore.CALL_SERVICE) ? new ServiceTraffic(world, setting, this::configure) : null;
-        posts = has(Chore.POST_WITH_KEYS) ? new KeyedPosts(world, setting, this::configure) : null;
-        lanes = has(Chore.BREAK_LANES) ? new LaneTraffic(world, setting, this::configure) : null;
-        events = has(Chore.EMIT) ? new EventTraffic(world, setting, this::configure) : null;
-        versions = has(Chore.UPGRADE) ? new VersionTraffic(world, setting, this::configure, this::amend) : null;
-        sharing = has(Chore.SHARE) ? new SharingTraffic(world, setting, this::configure, this::amend) : null;
+        Scene scene = new Scene(world, setting, this::configureTraffic, this::amend, this::raised);
+        TRAFFIC.stream()
+                .filter(kind -> has(kind.getKey()))
+                .forEach(kind -> traffic.add(kind.getValue().apply(scene)));
         if (has(Chore.REVOKE)) {
             world.await(
                     amend(new MetadataChange.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
@@ -141,20 +147,9 @@ final class Operator {
         if (landlord != null) {
             landlord.start();
         }
-        if (has(Chore.PAUSE)) {
-            String vats = dice.nextBoolean() ? "v*" : "v" + dice.nextInt(setting.vats());
-            long pausedMillis = dice.nextLong(3000);
-            unfinished.add(after(dice.nextLong(300))
-                    .thenCompose(_ -> amend(new MetadataChange.Pause(vats, true)))
-                    .thenCompose(_ -> after(pausedMillis))
-                    .thenCompose(_ -> amend(new MetadataChange.Pause(vats, false))));
+        if (!has(Chore.ABANDON)) {
+            startTraffic();
         }
-        Optional.ofNullable(traffic).ifPresent(ServiceTraffic::start);
-        Optional.ofNullable(posts).ifPresent(KeyedPosts::start);
-        Optional.ofNullable(lanes).ifPresent(LaneTraffic::start);
-        Optional.ofNullable(events).ifPresent(EventTraffic::start);
-        Optional.ofNullable(versions).ifPresent(VersionTraffic::start);
-        Optional.ofNullable(sharing).ifPresent(SharingTraffic::start);
         if (setting.retiresKernels()) {
             retiring = new RetiringOperator(world, admin());
             retiring.start(setting, safeKernel);
@@ -194,6 +189,74 @@ final class Operator {
             soon(() -> amend(new MetadataChange.Replicate(replicas, Optional.of(placement))));
             growth = unfinished.removeLast();
         }
+    }
+
+    /** The programs of a run that abandons last far longer than its traffic, which therefore starts only now. */
+    void justBeforeTheLoss() {
+        startTraffic();
+        if (!traffic.isEmpty()) {
+            world.run(Duration.ofMillis(dice.nextInt(LONGEST_LEAD_MILLIS)));
+        }
+    }
+
+    private void startTraffic() {
+        if (has(Chore.PAUSE)) {
+            String vats = dice.nextBoolean() ? "v*" : "v" + dice.nextInt(setting.vats());
+            String paused = traffic.isEmpty() || dice.nextBoolean() ? vats : "*";
+            long pausedMillis = dice.nextLong(3000) * setting.trafficStretch();
+            unfinished.add(after(dice.nextLong(300))
+                    .thenCompose(_ -> raised())
+                    .thenCompose(_ -> amend(new MetadataChange.Pause(paused, true)))
+                    .thenCompose(_ -> after(pausedMillis))
+                    .thenCompose(_ -> amend(new MetadataChange.Pause(paused, false))));
+        }
+        traffic.forEach(Traffic::start);
+    }
+
+    /** Does in a restored cluster what its operator and the outside would: raises it, resumes its vats and serves its services. */
+    void finishIn(World restored) {
+        if (has(Chore.RAISE) && !traffic.isEmpty()) {
+            AdminClient admin = restored.operator("east");
+            var raise = new AdminRequest.Amend(new MetadataChange.Raise(Versions.OF_RELEASE.newest()));
+            try (Inspector inspector = new Inspector(restored, "raising", UnaryOperator.identity(), false)) {
+                inspector.demand(
+                        () -> {
+                            var _ = restored.await(admin.ask(raise));
+                            return isMigrated(restored.await(admin.ask(new AdminRequest.Status())));
+                        },
+                        "a restored cluster could not be raised");
+            }
+        }
+        for (String vats : restored.nodes().getFirst().metadata().paused()) {
+            var resume = new AdminRequest.Amend(new MetadataChange.Pause(vats, false));
+            restored.await(restored.operator("east").ask(resume)).expect(AdminReply.Done.class);
+        }
+        for (int index = 0; index < traffic.size(); index++) {
+            restored.settle();
+            try (Inspector inspector = new Inspector(restored, "restored-" + index, UnaryOperator.identity(), false)) {
+                traffic.get(index).finishIn(inspector);
+            }
+        }
+    }
+
+    private CompletableFuture<Void> raised() {
+        if (raised == null) {
+            raised = has(Chore.RAISE) ? onceMigrated(admin()) : CompletableFuture.completedFuture(null);
+        }
+        return raised;
+    }
+
+    private CompletableFuture<Void> onceMigrated(AdminClient admin) {
+        return admin.ask(new AdminRequest.Status())
+                .thenCompose(reply -> isMigrated(reply)
+                        ? CompletableFuture.completedFuture(null)
+                        : after(100).thenCompose(_ -> onceMigrated(admin)));
+    }
+
+    private static boolean isMigrated(AdminReply reply) {
+        return reply instanceof AdminReply.Reports reports
+                && reports.clusterVersion() == Versions.OF_RELEASE.newest()
+                && new UpgradeProgress(reports).isMigrated();
     }
 
     /**
@@ -246,12 +309,7 @@ final class Operator {
             retiring.awaitAnswers();
         }
         unfinished.forEach(world::await);
-        Optional.ofNullable(traffic).ifPresent(ServiceTraffic::finish);
-        Optional.ofNullable(posts).ifPresent(KeyedPosts::finish);
-        Optional.ofNullable(lanes).ifPresent(LaneTraffic::finish);
-        Optional.ofNullable(events).ifPresent(EventTraffic::finish);
-        Optional.ofNullable(versions).ifPresent(VersionTraffic::finish);
-        Optional.ofNullable(sharing).ifPresent(SharingTraffic::finish);
+        traffic.forEach(Traffic::finish);
         awaitHealth();
         if (setting.finalReplicas() > setting.replicas()) {
             awaitGrowth();
@@ -299,6 +357,11 @@ final class Operator {
     /** A client that starts with no address but that of a drained or dead node could never find the cluster. */
     ClientOptions configure(ClientOptions options) {
         return has(Chore.DRAIN) || has(Chore.MOVE) || outlives() ? withEveryAddress(options) : shelter(options);
+    }
+
+    /** A client that starts again in a lost region has to find the survivors. */
+    private ClientOptions configureTraffic(ClientOptions options) {
+        return has(Chore.ABANDON) ? shelter(withEveryAddress(options)) : configure(options);
     }
 
     /** A client that is cut off meanwhile never hears of the heir, so it must be given that address. */
@@ -461,9 +524,7 @@ final class Operator {
 
     private void awaitMigration() {
         for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
-            if (world.await(admin().ask(new AdminRequest.Status())) instanceof AdminReply.Reports reports
-                    && reports.clusterVersion() == Versions.OF_RELEASE.newest()
-                    && new UpgradeProgress(reports).isMigrated()) {
+            if (isMigrated(world.await(admin().ask(new AdminRequest.Status())))) {
                 return;
             }
             world.run(Duration.ofSeconds(1));

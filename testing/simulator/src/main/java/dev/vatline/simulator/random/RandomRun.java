@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.TimeWitness;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Programs;
@@ -80,7 +81,7 @@ public final class RandomRun {
     private @Nullable LostNodes loss;
     private final Set<String> survivors = new TreeSet<>();
     private boolean areFaultsOn;
-    private boolean isSkipping;
+    private boolean areStallsOff;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -95,6 +96,9 @@ public final class RandomRun {
             failure = violations.isEmpty() ? null : Story.explain(violations.getFirst(), run.history);
             if (failure == null && KeyedRun.isPartOf(setting)) {
                 failure = KeyedRun.play(setting).orElse(null);
+            }
+            if (failure == null && setting.chores().contains(Chore.STAND_BY)) {
+                BystanderRun.play(setting.seed());
             }
         } catch (RuntimeException | AssertionError error) {
             StringWriter trace = new StringWriter();
@@ -154,7 +158,7 @@ public final class RandomRun {
         }
         if (setting.chores().contains(Chore.BACK_UP) && started.isDone()) {
             List<Violation> violations =
-                    playOnFromBackup(world, archiving == null ? operator::backUp : archiving::backUp);
+                    playOnFromBackup(world, operator, archiving == null ? operator::backUp : archiving::backUp);
             if (!violations.isEmpty()) {
                 return violations;
             }
@@ -176,7 +180,7 @@ public final class RandomRun {
         areFaultsOn = false;
         if (archiving != null && started.isDone()) {
             // Few cuts can be made among the faults, and this one builds on the batches of all that time.
-            List<Violation> violations = playOnFromBackup(world, archiving::backUp);
+            List<Violation> violations = playOnFromBackup(world, operator, archiving::backUp);
             recorder.bugs.setActive(false);
             if (!violations.isEmpty()) {
                 return violations;
@@ -214,20 +218,26 @@ public final class RandomRun {
 
     /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */
     private boolean mayStall() {
-        return !isSkipping && (areFaultsOn || !setting.chores().contains(Chore.OUTLIVE));
+        return !areStallsOff && (areFaultsOn || !setting.chores().contains(Chore.OUTLIVE));
     }
 
     /** A client hangs up on a stalled node. If the time then jumped by an hour, its session would rightly expire. */
     private void skipWithoutStalls(World world, Duration time) {
-        isSkipping = true;
-        world.run(Duration.ofNanos(2 * Setting.STALL_NANOS));
-        world.skip(time);
-        isSkipping = false;
+        withoutStalls(world, () -> world.skip(time));
+    }
+
+    private void withoutStalls(World world, Runnable task) {
+        areStallsOff = true;
+        if (setting.hasSlowTurns()) {
+            world.run(Duration.ofNanos(2 * Setting.STALL_NANOS));
+        }
+        task.run();
+        areStallsOff = false;
     }
 
     private void loseNodes(World world, Operator operator, String mayHaveEnded) {
         loss = new LostNodes(world, setting, recorder);
-        loss.play();
+        loss.play(operator::justBeforeTheLoss);
         survivors.add(Outsider.REGISTRAR);
         Map<String, Map<Integer, Long>> stays = new HashMap<>();
         Map<String, Integer> births = Map.copyOf(homes);
@@ -295,7 +305,7 @@ public final class RandomRun {
     }
 
     /** The turns before the cut and those of the restored cluster must make one right history. */
-    private List<Violation> playOnFromBackup(World world, Function<Path, Optional<Restore>> backUp) {
+    private List<Violation> playOnFromBackup(World world, Operator operator, Function<Path, Optional<Restore>> backUp) {
         try (Scratch scratch = Scratch.create()) {
             return backUp.apply(scratch.folder())
                     .map(backup -> {
@@ -310,7 +320,11 @@ public final class RandomRun {
                                 new Event.Restored(
                                         world.now().toEpochMilli(),
                                         Errors.resolverDropped().message()));
-                        List<Violation> violations = recorder.aside(() -> judge(start(plan), List.of(), restore));
+                        List<Violation> violations = recorder.aside(() -> {
+                            World restored = start(plan);
+                            operator.finishIn(restored);
+                            return judge(restored, List.of(), restore);
+                        });
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;
                     })
@@ -321,6 +335,9 @@ public final class RandomRun {
     private List<Violation> judge(World world, List<Outsider> clients, Step... premises) {
         if (setting.chores().contains(Chore.EMIT)) {
             skipWithoutStalls(world, EventTraffic.UNTIL_SWEPT);
+        } else if (setting.hasTraffic() && Excuses.of(setting).areAny()) {
+            // Clients that were lost, cut or killed keep their promises until their sessions expire.
+            skipWithoutStalls(world, Duration.ofMillis(2 * Settings.DEFAULT.sessionMillis()));
         }
         comeToRest(world, clients);
         history = recorder.history(
@@ -343,11 +360,9 @@ public final class RandomRun {
                 // Closing lists the failures that the clients never looked at.
                 comeToRest(world, List.of());
             }
-            if (loss == null) {
-                world.assertTablesEmpty();
-            } else {
-                loss.check(survivors);
-            }
+            // A stalled node seems to be at rest, whatever it has left to do.
+            LostNodes lost = loss;
+            withoutStalls(world, lost == null ? world::assertTablesEmpty : () -> lost.check(survivors));
         }
         return violations;
     }

@@ -42,7 +42,8 @@ final class ReusedName {
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
-    private final Client owner;
+    final Client owner;
+    private final Excuses excuses;
     private final List<String> wrong = new ArrayList<>();
 
     /** Twice the number of the vat that has the name, and one more from the order to end it until the next has been made. */
@@ -51,7 +52,8 @@ final class ReusedName {
     private CompletableFuture<?> change;
     private boolean isStuck;
 
-    ReusedName(World world, SplittableRandom dice, Client owner) {
+    ReusedName(World world, SplittableRandom dice, Client owner, Excuses excuses) {
+        this.excuses = excuses;
         this.world = world;
         this.dice = dice;
         this.owner = owner;
@@ -74,7 +76,10 @@ final class ReusedName {
         var _ = answer.thenAccept(result -> {
             boolean isRight = result instanceof Long number
                     ? number >= before / 2 && number <= (stage + 1) / 2
-                    : port.client().ended().isDone() || before != stage || stage % 2 == 1;
+                    : excuses.cover(result.toString())
+                            || port.client().ended().isDone()
+                            || before != stage
+                            || stage % 2 == 1;
             if (!isRight) {
                 wrong.add(result + " between the stages " + before + " and " + stage);
             }
@@ -91,10 +96,16 @@ final class ReusedName {
             throw world.failure("a POST to a reused name got " + wrong.getFirst());
         }
         stage |= 1;
+        end(world, client);
+    }
+
+    /** Nobody may have the name. */
+    static void end(World world, Client client) {
         Promise<Void> ended = client.end(NAME);
-        world.runUntil(ended::isSettled, PATIENCE);
+        if (!world.runUntil(ended::isSettled, PATIENCE)) {
+            throw world.failure("a name that POSTs use could not be ended");
+        }
         var _ = ended.failure();
-        owner.close();
     }
 
     private CompletableFuture<?> replace() {

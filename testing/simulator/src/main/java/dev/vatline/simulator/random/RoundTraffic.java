@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.Rounds;
 import dev.vatline.simulator.World;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Rounds over the vats of {@link VersionTraffic}, each of which is opened again and again, and taken on by several requests at once. */
 final class RoundTraffic {
@@ -18,6 +20,7 @@ final class RoundTraffic {
     private static final Map<String, String> ROUNDS = new TreeMap<>(Map.of("all", "teller/", "some", "teller/b"));
 
     private static final String MIGRATING = "migrating";
+    private static final List<String> NAMES = List.of("all", "some", MIGRATING);
     private static final int MOST_LOOKS = 1000;
 
     private final World world;
@@ -31,8 +34,28 @@ final class RoundTraffic {
     }
 
     CompletableFuture<?> act() {
-        String name = List.of("all", "some", MIGRATING).get(dice.nextInt(3));
+        String name = NAMES.get(dice.nextInt(NAMES.size()));
         return open(name).thenCompose(_ -> advance(name).runAfterBoth(advance(name), () -> {}));
+    }
+
+    /** Every round must end, or be said to be lost. Either way, no vat has it twice. */
+    void finishAfterLosses(List<Teller> survivors) {
+        for (String name : NAMES) {
+            try {
+                var _ = finish(name);
+            } catch (CompletionException refused) {
+                if (!(refused.getCause() instanceof Failure failure
+                        && failure.type().equals("RoundLost"))) {
+                    throw refused;
+                }
+            }
+        }
+        for (Teller vat : survivors) {
+            List<String> got = client.await(vat.marks());
+            if (got.stream().distinct().count() < got.size()) {
+                throw world.failure("a round did not reach each vat once at most: one has " + got);
+            }
+        }
     }
 
     /** Comes once the world has healed. */

@@ -19,13 +19,15 @@ final class ServiceLedger {
     private record Attempt(UUID key, LanePosition position) {}
 
     private final boolean givesUp;
+    private final Excuses excuses;
     private final Map<Call, Attempt> attempts = new HashMap<>();
     private final Set<UUID> keys = new HashSet<>();
     private final Set<Call> answered = new HashSet<>();
     private final Map<String, Call> latest = new HashMap<>();
     private final List<String> violations = new ArrayList<>();
 
-    ServiceLedger(boolean givesUp) {
+    ServiceLedger(boolean givesUp, Excuses excuses) {
+        this.excuses = excuses;
         this.givesUp = givesUp;
     }
 
@@ -56,14 +58,17 @@ final class ServiceLedger {
         boolean isRight = switch (outcome) {
             case "NOT_RUN ServiceGaveUp" -> givesUp && attempt == null;
             case "UNKNOWN ServiceGaveUp" -> givesUp;
-            default -> answered.contains(call) && attempt != null && outcome.equals(attempt.key.toString());
+            default ->
+                excuses.cover(outcome)
+                        ? attempt == null || !outcome.startsWith("NOT_RUN")
+                        : answered.contains(call) && attempt != null && outcome.equals(attempt.key.toString());
         };
         require(isRight, call + " ended with " + outcome + ", and its attempts were " + attempt);
     }
 
     /** For a call that was saved, and has no result. */
     void checkMade(Call call) {
-        require(givesUp || answered.contains(call), call + " was never made");
+        require(givesUp || excuses.areAny() || answered.contains(call), call + " was never made");
     }
 
     /** Each caller's calls in a lane must have their positions in the order sent. */

@@ -6,7 +6,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
-import dev.vatline.client.ClientOptions;
+import dev.vatline.client.Worker;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.ServiceCaller.Habit;
@@ -15,25 +15,25 @@ import dev.vatline.simulator.random.ServiceLedger.Call;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Vats and a client call a service in a few lanes, while all of them move and its workers fail and crash. */
-final class ServiceTraffic {
+final class ServiceTraffic implements Traffic {
     private static final List<String> LANES = List.of("a", "b");
     private static final List<String> VATS = List.of("caller-0", "caller-1");
     private static final int MOST_ACTS = 60;
     private static final int MOST_ONE_WAY = 12;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration PATIENCE = Duration.ofMinutes(30);
 
+    private final Scene scene;
     private final World world;
     private final SplittableRandom dice;
     private final boolean keepsOrder;
@@ -44,16 +44,19 @@ final class ServiceTraffic {
     private final List<SimulatedClient> workers;
     private final Map<String, Outside> kept = new HashMap<>();
     private final Map<Call, Promise<UUID>> ownCalls = new LinkedHashMap<>();
+    private final Map<SimulatedClient, Worker> serving = new HashMap<>();
     private int calls;
     private boolean isFinishing;
 
-    ServiceTraffic(World world, Setting setting, UnaryOperator<ClientOptions> options) {
-        this.world = world;
+    ServiceTraffic(Scene scene) {
+        this.scene = scene;
+        world = scene.world();
+        Setting setting = scene.setting();
         dice = new SplittableRandom(setting.seed() * 83);
         // Before the raise, two results of `service` have no order.
         keepsOrder = !setting.chores().contains(Chore.RAISE);
         boolean givesUp = dice.nextInt(3) == 0;
-        ledger = new ServiceLedger(givesUp);
+        ledger = new ServiceLedger(givesUp, Excuses.of(setting));
         world.createService(
                 SERVICE,
                 ServicePolicy.DEFAULT
@@ -63,67 +66,112 @@ final class ServiceTraffic {
                         .withAttempts(givesUp ? 2 : null)
                         .givingUpAfter(givesUp ? TIMEOUT.multipliedBy(3) : null));
         kernels = world.kernelIds();
-        client = world.clientProcess("service-caller", "east", options).client();
+        client = scene.nearClient("service-caller").client();
         vats = VATS.stream()
                 .map(name ->
                         client.await(client.create(name, ServiceCaller.class, Blueprint.of(ServiceCaller.Vat.class))))
                 .toList();
-        workers = List.of(
-                world.clientProcess("worker-0", "east", options),
-                world.clientProcess("worker-1", setting.regionNames().getLast(), options));
+        workers = List.of(scene.nearClient("worker-0"), scene.farClient("worker-1"));
         workers.forEach(this::serve);
     }
 
-    void start() {
+    @Override
+    public void start() {
         actSoon(MOST_ACTS);
     }
 
-    /** Comes once the world has healed, and leaves no vat or client behind. */
-    void finish() {
+    @Override
+    public void finish() {
         isFinishing = true;
-        if (client.ended().isDone()) {
+        if (client.ended().isDone() && !scene.setting().isCut()) {
             throw world.failure(
                     "the service's caller has ended: " + client.ended().join());
         }
-        // This follows every order that the vats were given.
-        vats.forEach(vat -> client.await(vat.endings(), PATIENCE));
-        if (!world.runUntil(() -> ownCalls.values().stream().allMatch(Promise::isSettled), PATIENCE)) {
-            throw world.failure("a client's call to the service has no answer");
-        }
-        ownCalls.forEach((call, result) -> ledger.checkOutcome(call, ServiceCaller.describe(result)));
-        vats.forEach(this::checkEndings);
-        if (keepsOrder) {
-            ledger.checkOrder();
-        }
-        if (!ledger.violations().isEmpty()) {
-            throw world.failure(
-                    "the service broke its promise: " + ledger.violations().getFirst());
-        }
-        workers.forEach(worker -> worker.client().close());
-        Stream.concat(VATS.stream(), Stream.of(SERVICE)).forEach(name -> client.await(client.end(name), PATIENCE));
-        client.close();
-    }
-
-    private void checkEndings(ServiceCaller vat) {
-        long deadlineNanos = world.nowNanos() + PATIENCE.toNanos();
-        List<ServiceCaller.Ending> endings;
-        do {
-            world.run(TIMEOUT);
-            endings = client.await(vat.endings(), PATIENCE);
-        } while (world.nowNanos() < deadlineNanos
-                && endings.stream().anyMatch(ending -> ending.outcome().equals(ServiceCaller.UNANSWERED)));
-        for (ServiceCaller.Ending ending : endings) {
-            if (ending.outcome().equals(ServiceCaller.ONE_WAY)) {
-                ledger.checkMade(ending.call());
-            } else {
-                ledger.checkOutcome(ending.call(), ending.outcome());
+        try (Inspector inspector = scene.inspector("service")) {
+            if (!client.ended().isDone()) {
+                // These follow every order that the vats were given.
+                vats.forEach(vat -> world.await(client.future(vat.endings()).handle((_, _) -> vat)));
             }
+            boolean hasService = inspector.has(SERVICE);
+            Runnable keepServing = hasService ? this::replaceEndedWorker : () -> {};
+            inspector.demand(
+                    () -> {
+                        keepServing.run();
+                        return ownCalls.values().stream().allMatch(Promise::isSettled);
+                    },
+                    "a client's call to the service has no answer");
+            ownCalls.forEach((call, result) -> ledger.checkOutcome(call, ServiceCaller.describe(result)));
+            for (ServiceCaller.Ending ending : awaitEndings(inspector, keepServing)) {
+                if (ending.outcome().equals(ServiceCaller.ONE_WAY)) {
+                    ledger.checkMade(ending.call());
+                } else {
+                    ledger.checkOutcome(ending.call(), ending.outcome());
+                }
+            }
+            if (keepsOrder) {
+                ledger.checkOrder();
+            }
+            if (!ledger.violations().isEmpty()) {
+                throw world.failure(
+                        "the service broke its promise: " + ledger.violations().getFirst());
+            }
+            workers.forEach(worker -> scene.close(worker.client()));
+            endAll(inspector);
+        }
+        scene.close(client);
+    }
+
+    @Override
+    public void finishIn(Inspector restored) {
+        Client worker = restored.newClient();
+        worker.serve(SERVICE, Outside.class, new Outside() {
+            @Override
+            public Promise<UUID> apply(Call call) {
+                return Promise.of(worker.callId());
+            }
+
+            @Override
+            public void note(Call call, Remote witness) {}
+        });
+        var _ = awaitEndings(restored, () -> {});
+        restored.drain(SERVICE);
+        endAll(restored);
+    }
+
+    private static void endAll(Inspector inspector) {
+        inspector.end(VATS);
+        inspector.end(List.of(SERVICE));
+    }
+
+    /** A loss or a cut may end a worker. One that has not ended must go on by itself. */
+    private void replaceEndedWorker() {
+        SimulatedClient near = workers.getFirst();
+        if (Excuses.of(scene.setting()).areAny()
+                && Objects.requireNonNull(serving.get(near)).ended().isDone()) {
+            near.restart();
+            serve(near);
         }
     }
 
-    /** Acts come in bursts, so that one's calls are often still on their way at the next. */
+    private static List<ServiceCaller.Ending> awaitEndings(Inspector inspector, Runnable meanwhile) {
+        List<ServiceCaller.Ending> all = new ArrayList<>();
+        for (String name : VATS) {
+            inspector.find(name, ServiceCaller.class).ifPresent(vat -> {
+                inspector.demand(
+                        () -> {
+                            meanwhile.run();
+                            return inspector.await(vat.endings()).stream()
+                                    .noneMatch(ending -> ending.outcome().equals(ServiceCaller.UNANSWERED));
+                        },
+                        "a vat's call to the service has no answer");
+                all.addAll(inspector.await(vat.endings()));
+            });
+        }
+        return all;
+    }
+
     private void actSoon(int left) {
-        world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(200)), () -> {
+        scene.soon(dice, 200, () -> {
             if (!isFinishing && left > 0 && !client.ended().isDone()) {
                 act();
                 actSoon(left - 1);
@@ -195,7 +243,7 @@ final class ServiceTraffic {
                 return worker.callId();
             }
         };
-        worker.serve(SERVICE, Outside.class, outside, 2);
+        serving.put(process, worker.serve(SERVICE, Outside.class, outside, 2));
     }
 
     private <T> T anyOf(List<T> choices) {

@@ -111,6 +111,9 @@ public record Setting(
                 Chore.EMIT,
                 Chore.BREAK_LANES,
                 Chore.SHARE,
+                Chore.BALANCE,
+                Chore.CUT,
+                Chore.STAND_BY,
                 Chore.WIDEN_MAP));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
@@ -224,6 +227,13 @@ public record Setting(
                 false);
     }
 
+    /** As {@link #abandoning}, with all six replicas of each kernel in its own region. */
+    public static Setting abandoningSix(long seed) {
+        Setting usual = abandoning(seed);
+        return new Setting(
+                seed, 3, 6, 6, usual.vats, usual.clients, usual.faults, usual.chores, usual.temperament, false);
+    }
+
     /** As {@link #abandoning}, with spread kernels that are lost while they run ahead. */
     public static Setting abandoningSpread(long seed) {
         Setting usual = of(seed, OptionalInt.of(9));
@@ -241,30 +251,29 @@ public record Setting(
         return withChore(Chore.MOVE_VATS);
     }
 
-    /** This run, with a service and keyed POSTs beside its programs, unless their checkers could not judge it. */
+    /** This run, with a service and keyed POSTs beside its programs. */
     public Setting withServices() {
-        boolean losesCalls = isCut() || chores.contains(Chore.ABANDON) || chores.contains(Chore.BACK_UP);
-        return isTimed || losesCalls ? this : withChore(Chore.CALL_SERVICE).withChore(Chore.POST_WITH_KEYS);
+        return withChore(Chore.CALL_SERVICE).withChore(Chore.POST_WITH_KEYS);
     }
 
-    /** This run, with lanes that break beside its programs, unless their checker could not judge it. */
+    /** This run, with lanes that break beside its programs. Where it {@linkplain #withCuts cuts}, only its other services have lanes. */
     public Setting withLanes() {
-        return withServices().equals(this) ? this : withChore(Chore.BREAK_LANES);
+        return chores.contains(Chore.CUT) ? this : withChore(Chore.BREAK_LANES);
     }
 
-    /** This run, with topics beside its programs, unless their checker could not judge it. */
+    /** This run, with topics beside its programs. */
     public Setting withEvents() {
-        return withServices().equals(this) ? this : withChore(Chore.EMIT);
+        return withChore(Chore.EMIT);
     }
 
-    /** This run, with a program beside its own that is upgraded in stages, unless its checker could not judge it. */
+    /** This run, with a program beside its own that is upgraded in stages. */
     public Setting withVersions() {
-        return withEvents().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.UPGRADE);
+        return withChore(Chore.UPGRADE);
     }
 
-    /** This run, with a rate, deadlines and a shared service beside its programs, unless their checker could not judge it. */
+    /** This run, with a rate, deadlines and a shared service beside its programs. */
     public Setting withSharing() {
-        return withServices().equals(this) || chores.contains(Chore.RAISE) ? this : withChore(Chore.SHARE);
+        return withChore(Chore.SHARE);
     }
 
     /** This run, with a map that grows to six as a real cluster's does. The losses of a run that abandons are aimed at a map of three. */
@@ -277,11 +286,36 @@ public record Setting(
         return chores.contains(Chore.BACK_UP) && !chores.contains(Chore.RAISE) ? withChore(Chore.ARCHIVE) : this;
     }
 
-    /** This run, with a pause of some vats, unless it needs an older version, times its turns or restores its map. */
+    /** This run, with a pause of some vats. */
     public Setting withPause() {
-        return isTimed || Stream.of(Chore.RAISE, Chore.BACK_UP, Chore.ABANDON).anyMatch(chores::contains)
-                ? this
-                : withChore(Chore.PAUSE);
+        return withChore(Chore.PAUSE);
+    }
+
+    /** This run, with a restore. What a client did is not in a backup, and a growth would not be in the restore's plan. */
+    Setting withBackup() {
+        boolean grows = chores.contains(Chore.GROW_TO_SIX);
+        Set<Chore> more = EnumSet.of(Chore.BACK_UP);
+        more.addAll(chores);
+        more.removeAll(grows ? Set.of(Chore.GROW_TO_SIX, Chore.RAISE) : Set.of());
+        return new Setting(
+                seed, regions, nodesPerRegion, grows ? 6 : replicas, vats, 0, faults, more, temperament, false);
+    }
+
+    /** This run, from the oldest version. That cannot found six replicas, so they come after the raise, and with no restore. */
+    Setting withRaise() {
+        Set<Chore> more = EnumSet.of(Chore.RAISE);
+        more.addAll(chores);
+        if (replicas == 6) {
+            more.add(Chore.GROW_TO_SIX);
+            more.remove(Chore.BACK_UP);
+        }
+        return new Setting(
+                seed, regions, nodesPerRegion, Math.min(replicas, 3), vats, clients, faults, more, temperament, false);
+    }
+
+    /** This run, with connections that are cut. A cut ends a client, so it has none but its director. */
+    Setting withCuts() {
+        return with(Math.min(vats, 5), 0, faults, temperament).withChore(Chore.CUT);
     }
 
     Setting withChore(Chore chore) {
@@ -308,13 +342,14 @@ public record Setting(
         return chores.contains(Chore.MOVE_VATS) && seed % 2 == 1;
     }
 
-    /** A cut ends a client, so such a run has none but its director. */
+    /** A cut ends a client, so such a run has none but its director, and no {@link LaneTraffic}. */
     boolean isCut() {
-        return isPaced() && clients == 0 && vats <= 5 && seed % 8 == 0;
+        return chores.contains(Chore.CUT)
+                || (isPaced() && clients == 0 && vats <= 5 && seed % 8 == 0 && !chores.contains(Chore.BREAK_LANES));
     }
 
     boolean isPaced() {
-        return seed % 4 == 0 && !isTimed;
+        return chores.contains(Chore.CUT) || (seed % 4 == 0 && !isTimed);
     }
 
     /** Whether its programs have {@link Bugs}. */
@@ -392,6 +427,15 @@ public record Setting(
         return dice.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS;
     }
 
+    boolean hasTraffic() {
+        return Operator.TRAFFIC.stream().anyMatch(kind -> chores.contains(kind.getKey()));
+    }
+
+    /** How much slower than usual its {@link Traffic} acts, so that some lasts until a loss has been repaired. */
+    int trafficStretch() {
+        return chores.contains(Chore.ABANDON) ? new int[] {1, 3, 8}[new SplittableRandom(seed * 137).nextInt(3)] : 1;
+    }
+
     Duration faultGap(SplittableRandom dice) {
         return Duration.ofMillis(dice.nextInt(30, 400)).multipliedBy(chores.contains(Chore.GATHER) ? 5 : 1);
     }
@@ -444,14 +488,19 @@ public record Setting(
         if (chores.contains(Chore.GATHER) && dice.nextBoolean()) {
             plan.syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(8));
         }
-        if (hasSlowTurns()) {
+        if (hasSlowTurns() || chores.contains(Chore.BALANCE)) {
             SplittableRandom times = new SplittableRandom(seed * 41);
-            plan.turnTimes(_ -> Duration.ofNanos(times.nextLong(longestTurnNanos(times, mayStall.getAsBoolean()))));
+            plan.turnTimes(turn -> turn.vatName().startsWith(HotVats.PREFIX)
+                    ? HotVats.TURN
+                    : Duration.ofNanos(
+                            hasSlowTurns() ? times.nextLong(longestTurnNanos(times, mayStall.getAsBoolean())) : 0));
         }
         if (hasFiniteProcessors()) {
             plan.costs(Costs.TWO_CORES);
         }
-        Tuning tuning = chores.contains(Chore.REBUILD) || chores.contains(Chore.ABANDON) ? HASTY : Tuning.DEFAULT;
+        Tuning tuning = Stream.of(Chore.REBUILD, Chore.ABANDON, Chore.BALANCE).anyMatch(chores::contains)
+                ? HASTY
+                : Tuning.DEFAULT;
         if (chores.contains(Chore.ABANDON) && seed % 2 == 0) {
             // Copies in escrow save most of the frames whose loss would strand others.
             tuning = new Tuning(Settings.DEFAULT, 200, 1000, 32, false, 100);
@@ -459,7 +508,7 @@ public record Setting(
         if (!isTimed && regions * nodesPerRegion <= 3 && seed % 7 == 3) {
             tuning = tuning.withKernels(2);
         }
-        if (losesPairs()) {
+        if (losesPairs() || Stream.of(Chore.REBUILD, Chore.ABANDON).noneMatch(chores::contains)) {
             // Replicas that were rebuilt elsewhere could give a pair the map.
             tuning = tuning.withDeadAfterMillis(Tuning.DEFAULT.deadAfterMillis());
         }

@@ -3,7 +3,6 @@ package dev.vatline.simulator.random;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.client.ClientOptions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.metadata.MetadataChange;
@@ -18,16 +17,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * A holder with a rate has two vats call a service, some calls with deadlines, while all three move. The service has no worker until the
  * world has healed. By then each deadline must have ended its call unattempted, and the vats must take turns with the rest.
  */
-final class SharingTraffic {
+final class SharingTraffic implements Traffic {
     private static final List<String> VATS = List.of("batching", "patient");
     private static final String HOLDER = "rated";
     private static final int RATE = 10;
@@ -38,6 +34,7 @@ final class SharingTraffic {
 
     private record Order(int number, boolean hasDeadline, Promise<String> outcome) {}
 
+    private final Scene scene;
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
@@ -46,38 +43,101 @@ final class SharingTraffic {
     private final List<Sharer> vats;
     private final List<Order> orders = new ArrayList<>();
     private final List<Integer> attempts = new ArrayList<>();
+    private CompletableFuture<?> isRated = CompletableFuture.completedFuture(null);
     private boolean isFinishing;
 
-    SharingTraffic(
-            World world,
-            Setting setting,
-            UnaryOperator<ClientOptions> options,
-            Function<MetadataChange, CompletableFuture<Void>> amend) {
-        this.world = world;
-        dice = new SplittableRandom(setting.seed() * 131);
+    SharingTraffic(Scene scene) {
+        this.scene = scene;
+        world = scene.world();
+        dice = new SplittableRandom(scene.setting().seed() * 131);
         kernels = world.kernelIds();
         String secret = TokenKey.PREFIX + HOLDER;
-        world.await(amend.apply(new MetadataChange.Issue(
-                new Token(HOLDER, Tokens.digest(secret), new Grant(HOLDER, false, Grant.ALL)))));
-        world.await(amend.apply(new MetadataChange.Rate(HOLDER, Optional.of(RATE))));
+        world.await(scene.amend()
+                .apply(new MetadataChange.Issue(
+                        new Token(HOLDER, Tokens.digest(secret), new Grant(HOLDER, false, Grant.ALL)))));
+        if (!scene.setting().chores().contains(Chore.RAISE)) {
+            world.await(setRate());
+        }
         world.createService(Sharer.SERVICE, ServicePolicy.DEFAULT.withConcurrency(1));
-        admin = world.clientProcess("sharing", "east", options).client();
+        admin = scene.nearClient("sharing").client();
         VATS.forEach(name -> admin.await(admin.create(name, Sharer.class, Blueprint.of(Sharer.Vat.class))));
         rated = world.clientProcess(
-                        HOLDER, "east", given -> options.apply(given).withToken(secret))
+                        HOLDER, "east", given -> scene.options().apply(given).withToken(secret))
                 .client();
         vats = VATS.stream()
                 .map(name -> rated.await(rated.lookup(name, Sharer.class)))
                 .toList();
     }
 
-    void start() {
-        actSoon(BATCH_CALLS);
+    /** Rates and deadlines need the raise. */
+    @Override
+    public void start() {
+        if (scene.setting().chores().contains(Chore.RAISE)) {
+            isRated = scene.raised().get().thenCompose(_ -> setRate());
+        }
+        var _ = isRated.thenRun(() -> actSoon(BATCH_CALLS));
     }
 
-    /** Comes once the world has healed, and leaves no vat or client behind. */
-    void finish() {
+    private CompletableFuture<Void> setRate() {
+        return scene.amend().apply(new MetadataChange.Rate(HOLDER, Optional.of(RATE)));
+    }
+
+    @Override
+    public void finish() {
+        world.await(isRated);
         isFinishing = true;
+        try (Inspector inspector = scene.inspector("share")) {
+            if (Excuses.of(scene.setting()).areAny()) {
+                checkAfterLosses(inspector);
+            } else {
+                checkShares();
+            }
+            scene.close(rated);
+            endAll(inspector);
+        }
+        scene.close(admin);
+    }
+
+    @Override
+    public void finishIn(Inspector restored) {
+        restored.newClient().serve(Sharer.SERVICE, Sharer.Outside.class, _ -> Promise.done());
+        restored.drain(Sharer.SERVICE);
+        endAll(restored);
+    }
+
+    private static void endAll(Inspector inspector) {
+        inspector.end(VATS);
+        inspector.end(List.of(Sharer.SERVICE));
+    }
+
+    /** A deadline must still end its call with no worker's help, and a call that is said not to have run has no attempt. */
+    private void checkAfterLosses(Inspector inspector) {
+        inspector.demand(
+                () -> orders.stream().allMatch(order -> !order.hasDeadline || order.outcome.isSettled()),
+                "a call with a deadline never ended");
+        if (inspector.has(Sharer.SERVICE)) {
+            serve(inspector.newClient());
+            inspector.drain(Sharer.SERVICE);
+        }
+        inspector.demand(
+                () -> orders.stream().allMatch(order -> order.outcome.isSettled()),
+                "a call to a shared service never ended");
+        for (Order order : orders) {
+            String outcome = order.outcome.failure().isPresent() ? "" : order.outcome.get();
+            require(
+                    attempts.contains(order.number) ? !outcome.startsWith("NOT_RUN") : !outcome.equals(Sharer.DONE),
+                    "call " + order.number + " ended with " + outcome + ", and the attempts were " + attempts);
+        }
+    }
+
+    private void serve(Client worker) {
+        worker.serve(Sharer.SERVICE, Sharer.Outside.class, number -> {
+            attempts.add(number);
+            return Promise.done();
+        });
+    }
+
+    private void checkShares() {
         while (orders.stream().filter(order -> !order.hasDeadline).count() < BATCH_CALLS) {
             order(vats.getFirst(), false);
         }
@@ -89,10 +149,7 @@ final class SharingTraffic {
         awaitOutcomes(true, "NOT_RUN ServiceGaveUp");
         world.run(Duration.ofMillis(MOST_DEADLINE_MILLIS));
 
-        admin.serve(Sharer.SERVICE, Sharer.Outside.class, number -> {
-            attempts.add(number);
-            return Promise.done();
-        });
+        serve(admin);
         awaitOutcomes(false, Sharer.DONE);
 
         require(
@@ -106,9 +163,6 @@ final class SharingTraffic {
                                 .count()
                         == LATER_CALLS,
                 "a vat's calls waited for another's batch: " + attempts);
-        rated.close();
-        Stream.concat(VATS.stream(), Stream.of(Sharer.SERVICE)).forEach(name -> admin.await(admin.end(name), PATIENCE));
-        admin.close();
     }
 
     /** A second's worth goes at once, so three seconds' worth takes about two. */
@@ -136,8 +190,11 @@ final class SharingTraffic {
     }
 
     private void actSoon(int left) {
-        world.after(Duration.ofMillis(dice.nextInt(200)), () -> {
-            if (isFinishing || left == 0 || admin.ended().isDone()) {
+        world.after(Duration.ofMillis(dice.nextInt(200) * (long) scene.setting().trafficStretch()), () -> {
+            if (isFinishing
+                    || left == 0
+                    || admin.ended().isDone()
+                    || rated.ended().isDone()) {
                 return;
             }
             order(vats.getFirst(), false);

@@ -2,7 +2,6 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
-import dev.vatline.client.ClientOptions;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.VersionLedger.Stage;
@@ -13,46 +12,39 @@ import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.ProgramInfo;
 import dev.vatline.values.directory.TrialRequest;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 
 /** A program is upgraded for some vats, for others, for all, and back, while its vats call each other, move, are paused and get rounds. */
-final class VersionTraffic {
+final class VersionTraffic implements Traffic {
     private static final List<String> VATS = List.of("teller/a1", "teller/a2", "teller/b1", "teller/b2");
     private static final List<String> PREFIXES = List.of("teller/a", "teller/a1", "teller/b", "teller/");
     private static final int MOST_ACTS = 150;
     private static final int MOST_VERSIONS = 3;
-    private static final Duration PATIENCE = Duration.ofMinutes(30);
 
+    private final Scene scene;
     private final World world;
     private final SplittableRandom dice;
     private final List<Integer> kernels;
     private final Client client;
     private final List<Teller> vats;
-    private final Function<MetadataChange, CompletableFuture<Void>> amend;
     private final RoundTraffic rounds;
     private final VersionLedger ledger = new VersionLedger();
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> pause = CompletableFuture.completedFuture(null);
+    private int acts;
     private boolean isFinishing;
 
-    VersionTraffic(
-            World world,
-            Setting setting,
-            UnaryOperator<ClientOptions> options,
-            Function<MetadataChange, CompletableFuture<Void>> amend) {
-        this.world = world;
-        this.amend = amend;
-        dice = new SplittableRandom(setting.seed() * 101);
+    VersionTraffic(Scene scene) {
+        this.scene = scene;
+        world = scene.world();
+        dice = new SplittableRandom(scene.setting().seed() * 101);
         kernels = world.kernelIds();
-        client = world.clientProcess("upgrading", "east", options).client();
+        client = scene.nearClient("upgrading").client();
         rounds = new RoundTraffic(world, client, dice);
         client.await(deploy(1, Intent.DEPLOY));
         vats = VATS.stream()
@@ -60,37 +52,80 @@ final class VersionTraffic {
                 .toList();
     }
 
-    void start() {
-        actSoon(0);
+    /** Trials, pauses and rounds need the raise, so the vats are from before it and all else comes after. */
+    @Override
+    public void start() {
+        unfinished.add(scene.raised().get().thenRun(this::actSoon));
     }
 
-    /** Comes once the world has healed, and leaves no vat or client behind. */
-    void finish() {
+    @Override
+    public void finish() {
+        if (scene.setting().chores().contains(Chore.RAISE)) {
+            world.runUntil(() -> acts >= MOST_ACTS / 3 || client.ended().isDone());
+        }
         isFinishing = true;
         awaitAll();
+        try (Inspector inspector = scene.inspector("version")) {
+            if (Excuses.of(scene.setting()).areAny()) {
+                finishIn(inspector);
+            } else {
+                checkVersions();
+                inspector.end(VATS);
+            }
+        }
+        scene.close(client);
+    }
+
+    /** The ledger cannot say which changes took effect. Rounds must still end, and an upgrade must reach every vat. */
+    @Override
+    public void finishIn(Inspector inspector) {
+        RoundTraffic later = new RoundTraffic(inspector.world, inspector.client, new SplittableRandom(0));
+        List<Teller> survivors = VATS.stream()
+                .flatMap(name -> inspector.find(name, Teller.class).stream())
+                .toList();
+        if (Excuses.of(scene.setting()).areAny()) {
+            later.finishAfterLosses(survivors);
+        } else {
+            later.finish(VATS);
+        }
+        if (!survivors.isEmpty()) {
+            inspector.await(inspector
+                    .client
+                    .frontDesk()
+                    .deploy(TellerJars.PROGRAM, TellerJars.of(MOST_VERSIONS + 1), Intent.UPGRADE, Optional.empty()));
+        }
+        for (Teller vat : survivors) {
+            Teller.Visit visit = inspector.await(vat.visit());
+            if (visit.version() != MOST_VERSIONS + 1) {
+                throw inspector.world.failure("a vat ran the wrong version after the last upgrade: " + visit);
+            }
+        }
+        inspector.end(VATS);
+    }
+
+    private void checkVersions() {
+        unfinished.forEach(world::await);
         rounds.finish(VATS);
         vats.forEach(vat -> tour(vat, vat));
         awaitAll();
+        unfinished.forEach(world::await);
         Optional<String> violation = ledger.violation();
         if (violation.isPresent()) {
             throw world.failure("a vat ran the wrong version: " + violation.get());
         }
-        VATS.forEach(vat -> client.await(client.end(vat), PATIENCE));
-        client.close();
     }
 
     private void awaitAll() {
-        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
+        if (!world.runUntil(() -> unfinished.stream().allMatch(CompletableFuture::isDone), Inspector.PATIENCE)) {
             throw world.failure("a call or a change of version has no answer");
         }
-        unfinished.forEach(world::await);
     }
 
-    private void actSoon(int done) {
-        world.after(Duration.ofMillis(dice.nextBoolean() ? dice.nextInt(3) : dice.nextInt(100)), () -> {
-            if (!isFinishing && done < MOST_ACTS) {
+    private void actSoon() {
+        scene.soon(dice, 100, () -> {
+            if (!isFinishing && acts++ < MOST_ACTS && !client.ended().isDone()) {
                 act();
-                actSoon(done + 1);
+                actSoon();
             }
         });
     }
@@ -102,8 +137,9 @@ final class VersionTraffic {
             unfinished.add(change);
         } else if (choice == 4 && pause.isDone()) {
             String paused = anyOf(PREFIXES) + "*";
-            pause = amend.apply(new MetadataChange.Pause(paused, true))
-                    .thenCompose(_ -> amend.apply(new MetadataChange.Pause(paused, false)));
+            pause = scene.amend()
+                    .apply(new MetadataChange.Pause(paused, true))
+                    .thenCompose(_ -> scene.amend().apply(new MetadataChange.Pause(paused, false)));
             unfinished.add(pause);
         } else if (choice == 5) {
             unfinished.add(rounds.act());

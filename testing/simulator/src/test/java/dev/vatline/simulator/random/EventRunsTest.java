@@ -30,13 +30,8 @@ class EventRunsTest {
 
     @Test
     void everyPromiseHoldsFromTheRaiseOn() {
-        LongFunction<Verdict> raising = seed -> {
-            Setting usual = Setting.of(seed, OptionalInt.empty());
-            return RandomRun.of(
-                    usual.withServices().equals(usual)
-                            ? usual
-                            : usual.withChore(Chore.RAISE).withEvents());
-        };
+        LongFunction<Verdict> raising = seed -> RandomRun.of(
+                Setting.of(seed, OptionalInt.empty()).withChore(Chore.RAISE).withEvents());
         assertThat(Tally.of(101, SEEDS, Runtime.getRuntime().availableProcessors(), raising, _ -> {})
                         .examples())
                 .isEmpty();

@@ -1,0 +1,48 @@
+package dev.vatline.simulator.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.oracle.Ablation;
+import dev.vatline.simulator.SimulationFailure;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** What needs nothing that is cut off or paused goes on meanwhile. */
+@Tag("long")
+class BystanderRunsTest {
+    /** {@code -Dseeds=N} runs more. */
+    private static final int SEEDS = Integer.getInteger("seeds", 32);
+
+    /** Runs a seed, perhaps inside a copy of the project. */
+    public static final class Symptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            try {
+                BystanderRun.play(seed);
+                return "";
+            } catch (SimulationFailure failure) {
+                return String.valueOf(failure.getMessage());
+            }
+        }
+    }
+
+    @Test
+    void bystandersGoOnWhileAKernelIsCutOffOrVatsArePaused() {
+        assertThat(LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(new Symptom()))
+                .containsOnly("");
+    }
+
+    @Test
+    void theRunsFailIfABatchOfTurnsWaitsForEveryShard() throws ReflectiveOperationException {
+        LongFunction<String> without = new Ablation(
+                        "dev.vatline.runtime.host.UnfiledTurns",
+                        "queueUnlessKept",
+                        code -> code.aload(1).areturn())
+                .copyOf(Symptom.class);
+
+        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(without).anyMatch(it -> it.contains("never filed")))
+                .isTrue();
+    }
+}
