@@ -11,7 +11,7 @@
 | The certainty of a 429 with a key | `NOT_RUN` or **`UNKNOWN`** | The first attempt with that key may have run, so `NOT_RUN` could make a caller pay twice. A 503 has the same rule. |
 
 The web port has a count of its own, which only decides on 429. What it lets through is counted again in its session, which bounds a batch or a chain that has many calls.
-Tickets are not counted there, or a POST with no key would cost three calls.
+Tickets are not counted there, or a POST with no key would cost three calls. Other questions to a host have [a count of their own](../bugs/rates-counted-the-wrong-calls.md).
 
 `RatesTest` has sessions under crashes, resets and partitions, with a tally that refuses any call out of order. `WebPortIT` has the 429.
 The random runs have a holder with a rate in `SharingTraffic`, and fail if its calls are not counted.

@@ -45,10 +45,12 @@ public final class CallBatch {
             List<SharedCall> parts = batch.split(calls.size(), RESULTS_BYTES);
             List<KeyedSender.Item> items = new ArrayList<>();
             calls.forEach(call -> items.add(item(call, items.size(), parts.get(items.size()))));
-            if (items.stream().mapToInt(item -> item.order().hops().size()).sum() > CallOrder.MOST_HOPS) {
+            int hops =
+                    items.stream().mapToInt(item -> item.order().hops().size()).sum();
+            if (hops > CallOrder.MOST_HOPS) {
                 throw tooMany();
             }
-            routes.charge(request, Math.max(0, items.size() - 1));
+            routes.charge(request, Math.max(0, hops - 1));
             answerOnceAllAre(batch, parts);
             new KeyedSender(batch, Relay.trace(request.header("traceparent"))).send(items);
         });

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat, and its caller
@@ -43,13 +44,14 @@ public final class PlainCall {
     public static void addRoutes(WebRoutes routes, WebSessions sessions) {
         WebRoutes.Handler unkeyed = new ResendGuard(
                 sessions,
-                request -> new PlainCall(request, sessions).start(null, true),
+                request -> new PlainCall(request, sessions).start(null, true, calls -> routes.charge(request, calls)),
                 (_, why) -> CallAnswer.show(why).now());
         routes.sharedPost("/call", Limits.VALUE_BYTES, request -> {
             String key = RequestKeys.inHeader(request);
             return key == null
                     ? unkeyed.handle(request)
-                    : new PlainCall(request, sessions).start(key, !RequestKeys.prefersNotToWait(request));
+                    : new PlainCall(request, sessions)
+                            .start(key, !RequestKeys.prefersNotToWait(request), calls -> routes.charge(request, calls));
         });
         routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> {
             List<String> keys = RequestKeys.inAddress(request);
@@ -99,11 +101,13 @@ public final class PlainCall {
         }
     }
 
-    private CompletionStage<HttpReply> start(@Nullable String key, boolean waits) {
+    /** {@code charge} counts a chain's later calls toward its holder's rate. */
+    private CompletionStage<HttpReply> start(@Nullable String key, boolean waits, IntConsumer charge) {
         call.giveWayWith(Rejection::overloaded);
         call.whenThereIsRoom(() -> {
             CallOrder order = CallOrder.of(CallOrder.read(body.bytes()));
             body.release();
+            charge.accept(order.hops().size() - 1);
             var answer = new CallAnswer(call, key);
             if (key == null) {
                 send(order, answer);

@@ -36,6 +36,21 @@ public final class Rates {
     /** What a client sends to a service on its own account. A worker whose exchanges waited would be taken for dead. */
     private static final Set<String> UPKEEP = Set.of(WorkerDesk.EXCHANGE, LaneName.FLUSH);
 
+    /** What a client or a web port asks of a host around a call. These run nothing, so they have a count of their own. */
+    private static final Set<String> QUESTIONS = Set.of(
+            "lookup",
+            "lookupUnordered",
+            "service",
+            "shown",
+            "keepShown",
+            "resultsOfKey",
+            "failureShown",
+            "mayHaveUsed",
+            "hasEndedUnknown",
+            "claimSession");
+
+    private static final int QUESTIONS_PER_CALL = 16;
+
     /** One holder's count. */
     public final class Meter implements CallRate {
         private final int callsPerSecond;
@@ -43,13 +58,16 @@ public final class Rates {
         /** When the calls so far would have been made, at the rate. */
         private long paidNanos = steadyNanos.getAsLong();
 
+        /** The same for the questions. */
+        private long askedNanos = paidNanos;
+
         private Meter(int callsPerSecond) {
             this.callsPerSecond = callsPerSecond;
         }
 
         /** Counts calls and returns zero, or returns how many nanoseconds they must wait. Any number can go at once, and the next wait for them. */
         public synchronized long take(long calls) {
-            long waitNanos = Math.max(0, aheadNanos() - BURST_NANOS + 1);
+            long waitNanos = waitFor(paidNanos);
             if (waitNanos == 0) {
                 charge(calls);
             }
@@ -58,27 +76,39 @@ public final class Rates {
 
         /** Counts calls that go whatever the count is. */
         public synchronized void charge(long calls) {
-            paidNanos = Math.max(paidNanos, steadyNanos.getAsLong()) + calls * SECOND_NANOS / callsPerSecond;
+            paidNanos = advance(paidNanos, calls, callsPerSecond);
         }
 
-        /** A lookup and a call on its result count as one. */
         @Override
         public boolean admits(List<Act> acts) {
-            long toHosts = 0;
-            long toOthers = 0;
+            long calls = 0;
+            long questions = 0;
             for (Act act : acts) {
-                if (act instanceof Act.Send send && !Names.isHost(send.target())) {
-                    toOthers += UPKEEP.contains(Values.methodOf(send.message())) ? 0 : 1;
-                } else if (act instanceof Act.Send send) {
-                    toHosts += callsIn(send.message());
+                if (act instanceof Act.Send send) {
+                    String method = Values.methodOf(send.message());
+                    if (!Names.isHost(send.target())) {
+                        calls += UPKEEP.contains(method) ? 0 : 1;
+                    } else if (QUESTIONS.contains(method)) {
+                        questions++;
+                    } else {
+                        calls += callsIn(method, send.message());
+                    }
                 }
             }
-            return toHosts + toOthers == 0 || take(Math.max(toHosts, toOthers)) == 0;
+            return admits(calls, questions);
+        }
+
+        private synchronized boolean admits(long calls, long questions) {
+            if ((questions > 0 && waitFor(askedNanos) > 0) || (calls > 0 && take(calls) > 0)) {
+                return false;
+            }
+            askedNanos = advance(askedNanos, questions, (long) callsPerSecond * QUESTIONS_PER_CALL);
+            return true;
         }
 
         @Override
-        public boolean hasRecovered() {
-            return aheadNanos() <= BURST_NANOS - STEP_NANOS;
+        public synchronized boolean hasRecovered() {
+            return waitFor(Math.max(paidNanos, askedNanos) + STEP_NANOS - 1) == 0;
         }
 
         @Override
@@ -86,30 +116,60 @@ public final class Rates {
             return callsPerSecond * WINDOW_BYTES;
         }
 
-        private synchronized long aheadNanos() {
-            return paidNanos - steadyNanos.getAsLong();
+        private long waitFor(long countNanos) {
+            return Math.max(0, countNanos - steadyNanos.getAsLong() - BURST_NANOS + 1);
+        }
+
+        private long advance(long countNanos, long more, long perSecond) {
+            return Math.max(countNanos, steadyNanos.getAsLong()) + more * SECOND_NANOS / perSecond;
         }
     }
 
     /** Of a message to a host. One that is malformed counts as one, and its host refuses it. */
-    private static int callsIn(Value message) {
-        String method = Values.methodOf(message);
-        if (!method.equals("postOnce")) {
+    private static int callsIn(String method, Value message) {
+        if (!method.equals("postOnce") && !method.equals("callOnce")) {
             return UNCOUNTED.contains(method) ? 0 : 1;
         }
         try {
             ValueReader in = ValueReader.open(message, null);
             in.startList();
             var _ = in.nextName();
-            var _ = in.nextItem();
-            int posts = 0;
-            for (in.startList(); in.nextItem(); in.skip()) {
-                posts++;
-            }
-            return Math.max(1, posts);
+            return Math.max(1, method.equals("postOnce") ? callsOfPosts(in) : callsOfOnePost(in));
         } catch (ValueException _) {
             return 1;
         }
+    }
+
+    /** Its messages follow its key, its fingerprint and its vat. */
+    private static int callsOfOnePost(ValueReader in) {
+        for (int argument = 0; argument < 3 && in.nextItem(); argument++) {
+            in.skip();
+        }
+        return in.nextItem() ? lengthOfList(in) : 1;
+    }
+
+    private static int callsOfPosts(ValueReader in) {
+        int calls = 0;
+        var _ = in.nextItem();
+        for (in.startList(); in.nextItem(); ) {
+            in.startFields();
+            for (String field = in.nextField(); field != null; field = in.nextField()) {
+                if (field.equals("messages")) {
+                    calls += lengthOfList(in);
+                } else {
+                    in.skip();
+                }
+            }
+        }
+        return calls;
+    }
+
+    private static int lengthOfList(ValueReader in) {
+        int length = 0;
+        for (in.startList(); in.nextItem(); in.skip()) {
+            length++;
+        }
+        return length;
     }
 
     private final LongSupplier steadyNanos;

@@ -93,6 +93,79 @@ class RatesTest {
         assertThat(secondsSince(startNanos)).isBetween(48.0, 51.0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eachCallOfAKeyedChainCounts(boolean asksForPromises) {
+        start(World.plan());
+        issue("ann");
+        limit(1);
+        Posts port = new Posts(connect("ann"), 0);
+        FrontDesk.Post post = port.of("key", newTally(), "count", 1);
+        var chain = new FrontDesk.Post(
+                "chain",
+                "same",
+                post.vat(),
+                Collections.nCopies(50, post.messages().getFirst()));
+        world.run(Duration.ofSeconds(2));
+        long startNanos = world.nowNanos();
+
+        world.runUntil((asksForPromises ? port.sendForPromises(chain) : port.send(chain))::isDone);
+        world.runUntil(port.send(post)::isDone);
+
+        assertThat(secondsSince(startNanos)).isBetween(48.0, 51.0);
+    }
+
+    @Test
+    void theQuestionsAroundACallDoNotUseUpTheRate() {
+        start(World.plan());
+        issue("ann");
+        limit(10);
+        Client client = connect("ann");
+        String name = newTally();
+        long startNanos = world.nowNanos();
+
+        for (int call = 1; call <= 100; call++) {
+            client.await(client.lookup(name, Traffic.Tally.class).count(call));
+            client.frontDesk().failureShown("key");
+        }
+
+        assertThat(secondsSince(startNanos)).isBetween(8.5, 10.5);
+    }
+
+    @Test
+    void questionsAloneAreLimitedToSixteenTimesTheRate() {
+        start(World.plan());
+        issue("ann");
+        limit(1);
+        Client client = connect("ann");
+        long startNanos = world.nowNanos();
+
+        for (int question = 0; question < 160; question++) {
+            client.await(client.frontDesk().mayHaveUsed("key"));
+        }
+
+        assertThat(secondsSince(startNanos)).isBetween(8.5, 10.5);
+    }
+
+    @Test
+    void aHolderThatIsOverItsRateCanClaimANewSessionsName() {
+        start(World.plan());
+        issue("ann");
+        issue("second");
+        limit(1);
+        Client client = connect("ann");
+        Traffic.Tally tally = client.await(client.lookup(newTally(), Traffic.Tally.class));
+        client.await(client.together(() ->
+                        LongStream.rangeClosed(1, 200).mapToObj(tally::count).toList())
+                .getLast());
+        long startNanos = world.nowNanos();
+
+        Client second = connect("second");
+        second.await(second.frontDesk().claimSession("new"));
+
+        assertThat(secondsSince(startNanos)).isLessThan(2);
+    }
+
     @Test
     void removingARateFreesTheCallsThatWait() {
         start(World.plan());
