@@ -26,4 +26,5 @@ By reading, two more. A refused token during a cut counted as a gap in the log. 
 
 **A mistake on the way.** Apache's jars were first given the prefix that keeps an archive's libraries from nodes. Nodes post to services with the same jars, and `TrialRestoreIT` failed.
 
-A run against SeaweedFS, through a proxy that stalled, refused or broke off 6% of the requests, showed one more. The library takes a listing that breaks off for bad XML, and does not repeat it. That failed 1 of the first 9 restores. Such a page is now asked for again.
+A run against SeaweedFS, through a proxy that stalled, refused or broke off 6% of the requests, showed one more. The library takes a listing that breaks off for bad XML, and does not repeat it. That failed 1 of the first 9 restores. Such a page is now asked for again, and in the next run all 20 restores had all the money.
+That run showed that Apache's client takes an answer that breaks off among its headers for a whole one. A broken date then failed the call, and a listing with no body would have counted as empty, which pruning must never believe. Both are now repeated.

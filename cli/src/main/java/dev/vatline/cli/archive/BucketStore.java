@@ -1,16 +1,17 @@
 package dev.vatline.cli.archive;
 
-import javax.xml.stream.XMLStreamException;
 import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.metadata.Labels;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -18,8 +19,12 @@ import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
@@ -51,6 +56,16 @@ final class BucketStore implements ArchiveStore {
             BackoffStrategy.exponentialDelayHalfJitter(Duration.ofMillis(200), Duration.ofSeconds(10));
     private static final int DELETES_AT_ONCE = 25;
 
+    /** An answer that breaks off among its headers has no body, which the library reads as a listing of nothing. */
+    private static final class WholeListings implements ExecutionInterceptor {
+        @Override
+        public void afterUnmarshalling(Context.AfterUnmarshalling call, ExecutionAttributes attributes) {
+            if (call.response() instanceof ListObjectsResponse page && page.isTruncated() == null) {
+                throw RetryableException.create("the listing does not say whether it is whole");
+            }
+        }
+    }
+
     private final BucketFile place;
     private final S3Client client;
 
@@ -71,6 +86,7 @@ final class BucketStore implements ArchiveStore {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .overrideConfiguration(settings -> settings.defaultProfileFile(
                                 ProfileFile.aggregator().build())
+                        .addExecutionInterceptor(new WholeListings())
                         .apiCallAttemptTimeout(longestAttempt)
                         .apiCallTimeout(LONGEST_CALL)
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
@@ -78,8 +94,9 @@ final class BucketStore implements ArchiveStore {
                                 .backoffStrategy(PAUSES)
                                 .throttlingBackoffStrategy(PAUSES)
                                 .circuitBreakerEnabled(false)
-                                // That is all that the library sees of a listing whose connection was lost.
+                                // That is all that the library sees of an answer that broke off.
                                 .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                                .retryOnExceptionOrCauseInstanceOf(DateTimeParseException.class)
                                 .build()))
                 // The JDK's own client cannot give up an upload over TLS that the server has stopped reading.
                 .httpClientBuilder(Apache5HttpClient.builder()
@@ -145,16 +162,16 @@ final class BucketStore implements ArchiveStore {
     @Override
     public Page page(String folder, String after) {
         ListObjectsResponse page = listAfter(folder, after.isEmpty() ? null : place.prefix() + after);
-        while (page.contents().isEmpty() && isTruncated(page) && page.nextMarker() != null) {
+        while (page.contents().isEmpty() && page.isTruncated() && page.nextMarker() != null) {
             page = listAfter(folder, page.nextMarker());
         }
         List<String> names = page.contents().stream()
                 .map(object -> object.key().substring(place.prefix().length()))
                 .toList();
-        if (names.isEmpty() ? isTruncated(page) : names.getFirst().compareTo(after) <= 0) {
+        if (names.isEmpty() ? page.isTruncated() : names.getFirst().compareTo(after) <= 0) {
             throw new BackupException("cannot list " + place + folder + ": the server does not go on from a marker");
         }
-        return new Page(names, !isTruncated(page));
+        return new Page(names, !page.isTruncated());
     }
 
     private ListObjectsResponse listAfter(String folder, @Nullable String marker) {
@@ -164,10 +181,6 @@ final class BucketStore implements ArchiveStore {
                 () -> client.listObjects(request -> request.bucket(place.bucket())
                         .prefix(place.prefix() + folder + "/")
                         .marker(marker)));
-    }
-
-    private static boolean isTruncated(ListObjectsResponse page) {
-        return Boolean.TRUE.equals(page.isTruncated());
     }
 
     @Override

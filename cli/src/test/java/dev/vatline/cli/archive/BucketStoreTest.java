@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bucket whose server, on the loopback address, misbehaves. */
 class BucketStoreTest {
@@ -73,10 +75,23 @@ class BucketStoreTest {
     }
 
     @Test
-    void aPageThatBreaksOffIsAskedForAgain() throws IOException {
+    void anAnswerThatBreaksOffInADateIsAskedForAgain() throws IOException {
+        ArchiveStore store = open(exchange -> {
+            if (requests.incrementAndGet() == 1) {
+                exchange.getResponseHeaders().set("Last-Modified", "Sun, 10 Jan");
+            }
+            answer(exchange, 200, "");
+        });
+
+        assertThat(store.has("cluster")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aPageThatBreaksOffIsAskedForAgain(int length) throws IOException {
         String page = page(false, "", "cuts/1");
-        ArchiveStore store =
-                open(exchange -> answer(exchange, 200, requests.incrementAndGet() == 1 ? page.substring(0, 60) : page));
+        ArchiveStore store = open(
+                exchange -> answer(exchange, 200, requests.incrementAndGet() == 1 ? page.substring(0, length) : page));
 
         assertThat(store.list("cuts")).containsExactly("cuts/1");
     }
