@@ -26,6 +26,9 @@ public final class LogTail {
 
     private static final int MOST_READERS = 16;
 
+    /** The number of a reader that is yet to come. No other has it. */
+    private static final long EXPECTED = 0;
+
     /** An entry that is shorter changes no row, and any log may have the like. */
     private static final int TELLING_BYTES = 8;
 
@@ -69,23 +72,29 @@ public final class LogTail {
     private final Log log;
     private final LongSupplier steadyNanos;
     private final BooleanSupplier isLeading;
+    private final BooleanSupplier expectsReader;
     private final Map<Long, Hold> holds = new HashMap<>();
+    private boolean hasHeld;
 
-    LogTail(LogWriter writer, LongSupplier steadyNanos, BooleanSupplier isLeading) {
+    LogTail(LogWriter writer, LongSupplier steadyNanos, BooleanSupplier isLeading, BooleanSupplier expectsReader) {
         this.writer = writer;
         this.steadyNanos = steadyNanos;
         this.isLeading = isLeading;
+        this.expectsReader = expectsReader;
         log = writer.log();
     }
 
     /** Keeps the log from a place on for a while, as far as {@link LogTuning#retainedBytes} allows. */
     public void hold(long reader, Place place) {
+        holds.remove(EXPECTED);
+        hasHeld = true;
         if (holds.size() < MOST_READERS || holds.containsKey(reader)) {
             holds.put(reader, new Hold(place.anchor, steadyNanos.getAsLong()));
         }
     }
 
     public void release(long reader) {
+        holds.remove(EXPECTED);
         holds.remove(reader);
     }
 
@@ -120,8 +129,11 @@ public final class LogTail {
         return Optional.empty();
     }
 
-    /** The index after which readers want the log. */
+    /** The index after which readers want the log. One that has yet to find this replica gets one hold on all of it. */
     long neededAfter() {
+        if (!hasHeld && expectsReader.getAsBoolean()) {
+            hold(EXPECTED, Place.ORIGIN);
+        }
         if (holds.isEmpty()) {
             return Long.MAX_VALUE;
         }

@@ -13,6 +13,7 @@ import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -94,6 +95,18 @@ public interface Replica {
     /** Returns at once, and reads the disk away from the loop. */
     static Replica open(
             Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
+        return open(identity, loop, storage, transport, listener, tuning, () -> false);
+    }
+
+    /** As the other, but while a condition holds it keeps its log for a reader that has yet to find it. */
+    static Replica open(
+            Identity identity,
+            Loop loop,
+            Storage storage,
+            Transport transport,
+            Listener listener,
+            LogTuning tuning,
+            BooleanSupplier expectsReader) {
         Peers peers = new Peers() {
             @Override
             public void send(int member, Message message) {
@@ -130,7 +143,9 @@ public interface Replica {
         };
         RandomGenerator random = new SplittableRandom(identity.seed());
         return new OpenReplica(
-                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
+                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), expectsReader, random),
+                loop,
+                storage);
     }
 
     /**

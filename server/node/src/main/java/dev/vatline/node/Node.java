@@ -496,6 +496,11 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public boolean expectsArchiver() {
+            return archived.isPresent() && !load.disk().isNearlyFull();
+        }
+
+        @Override
         public boolean mayOpen(ReplicaSet seat) {
             return map.mayOpen(seat);
         }

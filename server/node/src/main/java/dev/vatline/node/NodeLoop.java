@@ -86,6 +86,9 @@ final class NodeLoop implements PeerRouter.Listener {
         /** Runs {@code then} on the first loop, whatever the answer. */
         void amend(MetadataChange amendment, Runnable then);
 
+        /** Whether the cluster has an archive, and the disk has room to keep logs for it. On any loop. */
+        boolean expectsArchiver();
+
         boolean mayFound(ClusterMetadata metadata, int group);
 
         boolean mayOpen(ClusterMap.ReplicaSet seat);
@@ -139,7 +142,14 @@ final class NodeLoop implements PeerRouter.Listener {
                     loop,
                     self,
                     host -> {
-                        Replica replica = Replica.open(identity, loop, machine.storage(), transport, host, logTuning);
+                        Replica replica = Replica.open(
+                                identity,
+                                loop,
+                                machine.storage(),
+                                transport,
+                                host,
+                                logTuning,
+                                () -> group != ClusterMetadata.KEEPERS && outlet.expectsArchiver());
                         replica.wishes()
                                 .setTakesAttendance(
                                         () -> group == ClusterMetadata.KEEPERS && self.clusterVersion() >= Versions.V7);

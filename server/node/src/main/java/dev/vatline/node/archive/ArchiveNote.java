@@ -15,7 +15,7 @@ import java.util.function.LongSupplier;
 public final class ArchiveNote {
     private final LongSupplier nowMillis;
     private final SavedFile file;
-    private Optional<Long> cutMillis;
+    private volatile Optional<Long> cutMillis;
 
     /**
      * Blocks.
@@ -40,6 +40,11 @@ public final class ArchiveNote {
                     .finish());
         }
         reply.accept(new AdminReply.Done());
+    }
+
+    /** Whether the cluster has an archive. Any loop may ask. */
+    public boolean isPresent() {
+        return cutMillis.isPresent();
     }
 
     /** A cut that a wrong clock has put in the future counts as none, or it would hide a gap until then. */

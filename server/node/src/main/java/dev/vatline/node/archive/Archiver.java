@@ -290,6 +290,7 @@ public final class Archiver implements AutoCloseable {
         if (!members.equals(nodes)) {
             nodes = members;
             admin = given.orElseAt(members);
+            // A node that knows of the archive keeps the logs of new kernels.
             tellNodes(Optional.of(lastCutMillis));
         }
     }
