@@ -173,6 +173,15 @@ class EventsIT extends OnThreeNodes {
             assertThat(curl(cluster, 0, "/subscribers/sql", "{}", ann)).contains("NotAllowed");
             assertThat(curl(cluster, 0, "/subscribers/sql", "{\"wait\": 99}", ann))
                     .contains("BadRequest");
+            launcher.succeed("topics subscribe payments resting");
+            launcher.succeed("pause resting");
+            assertThat(curl(
+                            cluster,
+                            0,
+                            "/subscribers/resting",
+                            "{\"wait\": 0}",
+                            cluster.operatorOptions().token()))
+                    .contains("may be paused");
         }
         assertThat(launcher.succeed("retention --days 400").output()).contains("400 days");
         assertThat(launcher.succeed("callers admin ann").output()).contains("admin, ann");

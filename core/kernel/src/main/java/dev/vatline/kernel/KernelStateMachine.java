@@ -179,6 +179,7 @@ final class KernelStateMachine implements Kernel {
         long startNanos = pressure.nanos();
         hosting.timeWaits.wakeAnswered();
         hosting.diskWaits.wakeFetched();
+        hosting.scheduler.turns().pausedVats.wakeResumed();
         ringing.startStep(pressure);
         long lastFetch = store.fetches() + WORK_FETCHES;
         for (int steps = 0; steps < budget && !store.isBatchFull() && store.fetches() < lastFetch; ) {
@@ -202,7 +203,8 @@ final class KernelStateMachine implements Kernel {
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
         long alarmMillis = Math.min(Math.min(alarms.dueMillis(), alarms.crowdDueMillis()), hosting.clients.dueMillis());
         long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
-        return Math.max(0, Math.min(untilSeal, untilAlarm));
+        long untilReview = hosting.scheduler.turns().pausedVats.millisUntilDue();
+        return Math.max(0, Math.min(untilSeal, Math.min(untilAlarm, untilReview)));
     }
 
     @Override

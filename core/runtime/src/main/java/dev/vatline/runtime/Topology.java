@@ -76,9 +76,14 @@ public interface Topology {
         return Versions.OF_RELEASE.newest();
     }
 
-    /** Whether an operator has paused the vats of this name. */
+    /** The names and prefixes that operators have paused. */
+    default List<String> pauses() {
+        return List.of();
+    }
+
     default boolean isPaused(String vat) {
-        return false;
+        List<String> paused = pauses();
+        return !paused.isEmpty() && Grant.matches(paused, vat);
     }
 
     /** How much a vat may have saved, if this node leads it. */

@@ -102,6 +102,11 @@ public interface Surroundings {
         return false;
     }
 
+    /** The names and prefixes that are paused. {@link #isPaused} changes only with these. */
+    default List<String> pauses() {
+        return List.of();
+    }
+
     /** Whether an object has yet to be constructed, and a turn of it would only give its order back while its vat is paused. */
     default boolean givesOrderBack(@Nullable Value state) {
         return false;

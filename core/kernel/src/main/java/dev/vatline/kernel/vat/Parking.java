@@ -322,6 +322,7 @@ public final class Parking {
     public void forget(long vat) {
         prunedCalls.forget(vat);
         turns.diskWaits.forget(vat);
+        turns.pausedVats.forget(vat);
         pacing.rationing.forget(vat);
     }
 

@@ -20,6 +20,9 @@ public final class TimeWaits {
     /** Longer than an answer can take. A loop of steps needs no mail, and must still ask again. */
     private static final long COVER_MILLIS = 4_000;
 
+    /** The minor key of a paused vat's row. */
+    private static final long PAUSED = 1;
+
     /** What a vat may do on the strength of its last question. It is not saved. */
     static final class Cover {
         private static final long ALL = Long.MAX_VALUE;
@@ -51,7 +54,7 @@ public final class TimeWaits {
     private final long mostBytes;
     private final SequencedMap<Long, Wait> byVat = new LinkedHashMap<>();
 
-    /** The same vats, for the next leader to wake. */
+    /** The same vats, and the {@linkplain PausedVats paused} ones, for the next leader to wake. */
     private final Table<Boolean> saved;
 
     private long turnsBytes;
@@ -66,7 +69,19 @@ public final class TimeWaits {
 
     /** Has the turns run again that the last leader was waiting with. */
     public void resume() {
-        saved.allKeys().forEach(key -> end(key.major(), true));
+        saved.allKeys().forEach(key -> {
+            saved.remove(key.major(), key.minor());
+            heldTurns.runAgain(key.major());
+        });
+    }
+
+    /** Release 0.6.0 also wakes a vat that has such a row. */
+    void notePause(long vat, boolean waits) {
+        if (waits) {
+            saved.put(vat, PAUSED, true);
+        } else {
+            saved.remove(vat, PAUSED);
+        }
     }
 
     public boolean has(long vat) {

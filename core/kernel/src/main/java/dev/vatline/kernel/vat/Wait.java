@@ -13,8 +13,8 @@ public enum Wait {
     MAIL,
     /** It has stopped to leave this kernel. It counts as scheduled, so that no mail wakes it. */
     MOVE,
-    /** An operator has paused it. */
-    PAUSED(750),
+    /** An operator has {@linkplain PausedVats paused} it. */
+    PAUSED,
     /** Its program has yet to be loaded. */
     PROGRAM(25),
     /** Its last turn read a time that has yet to be {@linkplain TimeWaits confirmed}. */

@@ -149,6 +149,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     @Override
+    public List<String> pauses() {
+        return topology.pauses();
+    }
+
+    @Override
     public boolean givesOrderBack(@Nullable Value state) {
         return SavedState.mayGiveBack(state);
     }

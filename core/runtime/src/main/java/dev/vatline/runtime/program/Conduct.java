@@ -18,6 +18,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,9 +125,22 @@ public final class Conduct {
             StartedWork started,
             StartingCode starting,
             Predicate<Field> needsConstructor) {
+        Map<String, Method> setUpSteps = started.setUpSteps(type);
         Function<Executable, Work> work = root -> {
             Fingerprint fingerprint = starting.fingerprint(List.of(root));
-            return new Work(started.of(Method.of(root), fingerprint.code()), fingerprint);
+            Map<Start, Long> own = started.of(Method.of(root), fingerprint.code());
+            Map<Start, Long> all = new HashMap<>(own);
+            own.forEach((start, count) -> {
+                Method setUp = setUpSteps.get(start.what());
+                if (setUp != null && start.guard().isEmpty()) {
+                    started.of(setUp, fingerprint.code()).forEach((next, times) -> {
+                        if (next.guard().isEmpty() && next.what().startsWith(StartedWork.STEP)) {
+                            all.merge(next, count * times, Long::sum);
+                        }
+                    });
+                }
+            });
+            return new Work(all, fingerprint);
         };
         Map<String, Field> fields = new TreeMap<>();
         type.slots().forEach((name, slot) -> fields.put(Schema.fieldPath("", name), slot.field()));

@@ -6,6 +6,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.runtime.bytecode.OwnCode;
 import dev.vatline.runtime.program.CodeReach.Method;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
 import java.lang.classfile.Instruction;
@@ -45,6 +46,8 @@ final class StartedWork {
 
     /** Comes before the saved name of a durable class, whose own constructor is judged by itself. */
     static final String NEW = "a new ";
+
+    static final String STEP = "the step ";
 
     private final CodeReach code;
     private final List<RemoteType> steps;
@@ -99,6 +102,38 @@ final class StartedWork {
             }
         }
         return count(root);
+    }
+
+    /**
+     * The class's steps that only its constructors and migrations can start, by the words for them. Each runs once in an object, and
+     * so may never run again in an old one.
+     */
+    Map<String, Method> setUpSteps(ObjectType own) {
+        if (own.steps() == null) {
+            return Map.of();
+        }
+        Map<String, Method> found = new HashMap<>();
+        List<Method> entries = new ArrayList<>();
+        for (RemoteType remote : own.interfaces().values().stream()
+                .map(each -> RemoteType.of(each, type))
+                .toList()) {
+            remote.methods().values().forEach(method -> entries.addAll(bodiesOf(method)));
+        }
+        own.steps()
+                .methods()
+                .forEach((name, method) -> bodiesOf(method).forEach(body -> {
+                    entries.add(body);
+                    found.put(STEP + name, body);
+                }));
+        found.keySet().removeAll(namesFrom(entries));
+        return found;
+    }
+
+    private List<Method> bodiesOf(RemoteMethod declared) {
+        return Arrays.stream(type.getMethods())
+                .filter(method -> method.getName().equals(declared.javaName()) && !method.isBridge())
+                .map(Method::of)
+                .toList();
     }
 
     private Stream<String> startedBy(Instruction instruction) {
@@ -206,7 +241,7 @@ final class StartedWork {
         return isStep || takesCalls(owner)
                 ? Arrays.stream(owner.getMethods())
                         .filter(method -> method.getName().equals(name))
-                        .map(method -> (isStep ? "the step " : "the call ") + SavedNames.of(method, name))
+                        .map(method -> (isStep ? STEP : "the call ") + SavedNames.of(method, name))
                 : Stream.empty();
     }
 

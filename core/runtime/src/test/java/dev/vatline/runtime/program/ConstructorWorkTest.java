@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A constructor does not run for old objects, so an upgrade says when one starts something new. */
 @Tag("long")
@@ -60,6 +61,32 @@ class ConstructorWorkTest {
                 .hasSize(1);
         assertThat(app.upgrade(source(TIMER, MIGRATION.formatted(1, TIMER) + MIGRATION.formatted(2, TIMER))))
                 .isEmpty();
+    }
+
+    @Test
+    void aTimerThatIsAddedToAStepWhichOnlyTheConstructorStartsIsNewWork() {
+        Versions settingUp = new Versions(withSetUp("", ""));
+
+        assertThat(settingUp.upgrade(withSetUp(TIMER, "")))
+                .singleElement()
+                .asString()
+                .startsWith("the constructor of app.A now starts the step net");
+        assertThat(settingUp.upgrade(withSetUp("if (peer != null) peer.run(\"hello\");", "")))
+                .isEmpty();
+        assertThat(settingUp.upgrade(withSetUp(TIMER, MIGRATION.formatted(1, TIMER))))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the check follows no call through a remote interface",
+            withExceptions = AssertionError.class)
+    void aTimerThatIsAddedToAMethodWhichOnlyTheConstructorCallsIsNewWork() {
+        String source = source("peer = new B(); peer.run(\"open\");", "")
+                + "class B extends Durable<S> implements I, S { public void run(String what) { %s } public void net() {} }";
+        Versions opening = new Versions(source.formatted(""));
+
+        assertThat(opening.upgrade(source.formatted(TIMER))).isNotEmpty();
     }
 
     @Test
@@ -428,6 +455,11 @@ class ConstructorWorkTest {
         files.put("currencies.txt", content.getBytes(StandardCharsets.UTF_8));
         LibraryJars.with(LibraryJars.LANG, files);
         return LibraryJars.withLibMovedOut(files);
+    }
+
+    private static String withSetUp(String body, String members) {
+        return source("later().setUp();", members + " public void setUp() { " + body + " }")
+                .replace("interface S {", "interface S { void setUp();");
     }
 
     private static String vouchIn(List<String> problems) {

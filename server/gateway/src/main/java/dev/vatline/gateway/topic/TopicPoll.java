@@ -35,6 +35,9 @@ public final class TopicPoll {
     private static final int MOST_BATCHES = 64;
     private static final long LONGEST_WAIT_SECONDS = 20;
 
+    /** How long past its wait a poll awaits an exchange. */
+    private static final long PATIENCE_SECONDS = 10;
+
     private final SharedCall call;
     private final String subscriber;
     private boolean isAwaitingWork;
@@ -63,7 +66,11 @@ public final class TopicPoll {
                 new TopicPoll(new SharedCall(request, sessions), request.path().substring(PATH.length()));
         poll.exchange(reports);
         Loop.Timer timer = request.loop().schedule(TimeUnit.SECONDS.toNanos(seconds), poll::endWait);
-        return poll.call.reply().whenComplete((_, _) -> timer.cancel());
+        Loop.Timer limit = request.loop().schedule(TimeUnit.SECONDS.toNanos(seconds + PATIENCE_SECONDS), poll::giveUp);
+        return poll.call.reply().whenComplete((_, _) -> {
+            timer.cancel();
+            limit.cancel();
+        });
     }
 
     private void exchange(List<Report> reports) {
@@ -115,6 +122,15 @@ public final class TopicPoll {
         if (isAwaitingWork) {
             reply(List.of(), List.of());
         }
+    }
+
+    private void giveUp() {
+        call.reply()
+                .complete(CallAnswer.show(new Failure(
+                        Failure.Certainty.UNKNOWN,
+                        "Timeout",
+                        "the subscriber does not answer, and may be paused: send the same request again",
+                        "gateway")));
     }
 
     /** The batches that there is no room for are offered again, like any that have not been acknowledged. */

@@ -326,9 +326,8 @@ public final class Self implements Topology {
     }
 
     @Override
-    public boolean isPaused(String vat) {
-        List<String> paused = metadata().paused();
-        return !paused.isEmpty() && Grant.matches(paused, vat);
+    public List<String> pauses() {
+        return metadata().paused();
     }
 
     @Override

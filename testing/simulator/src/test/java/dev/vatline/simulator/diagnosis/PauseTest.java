@@ -22,6 +22,7 @@ import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.values.directory.Move;
+import dev.vatline.values.service.ServicePolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A paused vat takes no turn, wherever it is and whoever leads it, and then takes them all in order. */
 class PauseTest {
@@ -103,6 +105,31 @@ class PauseTest {
     }
 
     @Test
+    void pausedVatsWithMailWriteNothingWhileTheyWaitAndANewLeaderResumesThem() {
+        List<Till> tills = IntStream.range(0, 300)
+                .mapToObj(number -> till(client, "acct/" + number, 0))
+                .toList();
+        pause(world, "acct/*", true);
+        List<CompletableFuture<Integer>> calls = new ArrayList<>();
+        for (Till till : tills) {
+            calls.add(client.future(till.take()));
+            world.run(Duration.ofMillis(3));
+        }
+        world.run(Duration.ofSeconds(10));
+        long syncsBefore = world.leaderOf(0).disk().syncs();
+        world.run(Duration.ofSeconds(10));
+        assertThat(world.leaderOf(0).disk().syncs() - syncsBefore).isLessThan(100);
+
+        world.leaderOf(0).crash();
+        world.run(Duration.ofSeconds(10));
+        assertThat(calls).noneMatch(CompletableFuture::isDone);
+        amend(world, "acct/*", false).expect(AdminReply.Done.class);
+        world.run(Duration.ofSeconds(2));
+
+        assertThat(calls).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
     void whySaysThatACallOrAStepWaitsForAPause() {
         Till till = till(client, "acct/1", 1);
         Promise<Integer> step = till.takeLater();
@@ -133,6 +160,19 @@ class PauseTest {
         assertThat(calls).noneMatch(CompletableFuture::isDone);
         pause(world, "*", false);
         assertInOrder(world, calls);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a pause stops all of a service's turns", withExceptions = AssertionError.class)
+    void aPausedServiceCanBeDescribedAndChanged() {
+        world.createService("payouts", ServicePolicy.DEFAULT);
+        pause(world, "payouts", true);
+
+        var changed = client.future(client.frontDesk().configureService("payouts", ServicePolicy.DEFAULT));
+        var described = client.future(client.frontDesk().describeService("payouts"));
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(List.of(changed, described)).allMatch(CompletableFuture::isDone);
     }
 
     @Test
