@@ -36,6 +36,8 @@ whatever its process had asked before. So each `service(...)` still asks, and gi
 
 ## What counts as a request to renew
 
+This section describes cluster version 6. From version 7 on, [letting go renews nothing](lanes-that-nobody-holds.md).
+
 `renewService` does. So does letting go, once no call is on its way, as for a reference that a cut broke. Keeping broken lanes for ever would leak, and would stop programs that drop a failed reference as 0.5.0's manual said.
 
 Letting go must be possible. At first `service` gave the broken reference itself, so each call on it sent a flush that kept it, and a field that was overwritten held it anew. A program that retried at once, or had steady traffic, failed for ever, even one that kept nothing.
@@ -281,7 +283,7 @@ This independent reading, by a model, was of the raise's last step, the parked l
 | Found | Result |
 |---|---|
 | A holder is given an old reference again, after its kernel has learned the kin and before the sweep. The entry joined as a new one, with no calls under way, and the sweep then skipped it. A call from after the raise passed its held-up call. | Fixed: an entry that was held without its kin joins as the sweep would have it. `anOldReferenceThatIsGivenAgain*` failed before. |
-| Two old references are let go before the sweep, each with a call under way. Neither can send a splice, so a later call follows only one of them. | Real, and a known issue. The caller has already met the bug of 0.5.0, since those two calls have no order. The sweep could wait for such entries, but a moving vat would bring them past it, and a call that never arrives would stop the raise. |
+| Two old references are let go before the sweep, each with a call under way. Neither can send a splice, so a later call follows only one of them. | Real, and a known issue. The caller has already met the bug of 0.5.0, since those two calls have no order. The sweep could wait for such entries, but a moving vat would bring them past it, and a call that never arrives would stop the raise. It [was fixed later](../bugs/call-passed-old-references-that-were-let-go.md). |
 | `status` did not say why the raise had not ended. | It names the two causes that it does not otherwise show as faults, a paused service and a parked turn. It does not name the service. |
 | The rows for old objects had no known issue. | They have one, with a test that is expected to fail. |
 

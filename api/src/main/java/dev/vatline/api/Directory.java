@@ -18,7 +18,8 @@ public interface Directory {
      * at a time, and different lanes run side by side. A {@link #lookup} of a service gives the lane {@code ""}.
      *
      * <p>A vat or a client gets the same reference for as long as it holds it or has calls on their way to the service. So its
-     * calls in one lane run in the order sent. If that reference is broken, so is the result: see {@link #renewService}.
+     * calls in one lane run in the order sent. Once a call has found the lane broken, the result is broken too
+     * until {@link #renewService}, whatever the caller has kept.
      */
     <T extends Remote> T service(String name, Class<T> type, String lane);
 

@@ -5,6 +5,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
+import dev.vatline.wire.Outcome;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
@@ -38,6 +39,12 @@ final class Lanes {
     private final Map<LaneName, Known> known = new HashMap<>();
     private final ReferenceQueue<Lane> collected = new ReferenceQueue<>();
 
+    /** Until a broken lane is renewed, the results of {@code service} call a failed promise, whatever the program has let go. */
+    private final Map<LaneName, Lane> broken = new HashMap<>();
+
+    /** Lanes that broke alike share that promise, since a session can hold only so many. */
+    private final Map<Outcome, Lane> refusals = new HashMap<>();
+
     Lanes(ClientScope scope) {
         this.scope = scope;
     }
@@ -47,7 +54,10 @@ final class Lanes {
         for (Reference<? extends Lane> gone = collected.poll(); gone != null; gone = collected.poll()) {
             known.remove(((Known) gone).name, gone);
         }
-        Lane lane = renews ? null : find(name);
+        if (renews) {
+            broken.remove(name);
+        }
+        Lane lane = renews ? null : broken.getOrDefault(name, find(name));
         if (lane == null || LaneName.foundNothing(lane.reference.outcome())) {
             // A promise that is resolved to a handle settles to this one's object, so a fingerprint must know that too.
             Lookup lookup = new Lookup(name.service(), name.lane(), null);
@@ -56,8 +66,6 @@ final class Lanes {
                     sendQuietly(
                             () -> scope.own(Objects.requireNonNull(References.handleOf(lookup.ask(question, scope))))));
             known.put(name, new Known(lane, collected));
-        } else if (lane.refusal != null) {
-            lane = lane.refusal;
         }
         lane.holders++;
         return new Share(lane);
@@ -113,9 +121,6 @@ final class Lanes {
         private final Held reference;
         private int holders;
 
-        /** Once it is broken, later results of {@code service} call a failed promise, so that they do not keep this. */
-        private @Nullable Lane refusal;
-
         private boolean isFlushing;
         private boolean hasUnflushedCalls;
 
@@ -150,9 +155,6 @@ final class Lanes {
                     known.remove(name);
                 }
                 scope.intake.submit(new Work.Release(reference));
-                if (refusal != null) {
-                    refusal.leave();
-                }
             }
         }
 
@@ -163,18 +165,25 @@ final class Lanes {
                     () -> scope.own(scope.call(reference, Values.message(LaneName.FLUSH, List.of(), scope))));
             var _ = answer.whenSettled().thenRun(() -> {
                 synchronized (Lanes.this) {
-                    if (refusal == null
-                            && equals(find(name))
-                            && LaneName.breakShownBy(answer.outcome(), reference.outcome()) != null) {
-                        refusal = new Lane(name, answer);
-                        refusal.holders++;
-                    } else {
-                        scope.intake.submit(new Work.Release(answer));
-                    }
+                    review(answer);
                     isFlushing = false;
                     advance();
                 }
             });
+        }
+
+        private void review(Held flush) {
+            Outcome.Failure why = LaneName.breakShownBy(flush.outcome(), reference.outcome());
+            if (why != null && equals(find(name))) {
+                known.remove(name);
+                Lane refusal = refusals.computeIfAbsent(why, _ -> new Lane(name, flush));
+                broken.put(name, refusal);
+                if (refusal.reference.equals(flush)) {
+                    refusal.holders++;
+                    return;
+                }
+            }
+            scope.intake.submit(new Work.Release(flush));
         }
     }
 }

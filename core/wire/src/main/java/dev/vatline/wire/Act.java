@@ -98,7 +98,10 @@ public sealed interface Act {
     /** Gives an idempotency key to the {@link Requester} of the turn's later sends. Only the system vat can. */
     record UseKey(String key) implements OfVat {}
 
-    /** Notes beside a reference's label why the reference is broken, or that it is whole. Sends on it are not affected. */
+    /**
+     * Notes beside a reference's label why the reference is broken, or that it is whole. Sends on it are not affected. From cluster
+     * version 7 on, a break keeps the reference until that is renewed or another takes its label.
+     */
     record NoteBreak(long reference, Outcome.@Nullable Failure failure) implements OfVat {}
 
     /** Saves the fields of the turn's object, or of one that the turn made. */

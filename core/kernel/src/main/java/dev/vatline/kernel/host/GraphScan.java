@@ -128,6 +128,8 @@ public final class GraphScan {
                     OLD_KIN,
                     KIN_SWEEP,
                     ARRIVED_KIN,
+                    LANE_QUESTIONS,
+                    LAST_LANE_QUESTIONS,
                     UNDONE_CALLS,
                     WHEREABOUTS,
                     DEPARTED_OBJECTS,

@@ -19,6 +19,7 @@ import dev.vatline.kernel.session.Claims;
 import dev.vatline.kernel.session.Clients;
 import dev.vatline.kernel.session.Events;
 import dev.vatline.kernel.session.IdempotencyKeys;
+import dev.vatline.kernel.session.LaneQuestions;
 import dev.vatline.kernel.session.OpenCalls;
 import dev.vatline.kernel.session.Reports;
 import dev.vatline.kernel.session.Requests;
@@ -128,7 +129,11 @@ public final class Hosting {
         timeWaits = turns.timeWaits;
         parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
         Events events = new Events(
-                store, protocol.clists, protocol.unseen, settings.caps().hardBytes());
+                store,
+                protocol.clists,
+                protocol.unseen,
+                new LaneQuestions(store, vats),
+                settings.caps().hardBytes());
         OpenCalls openCalls = new OpenCalls(store, vats, events, new Claims(heap), failures, protocol, turns.idPrefix);
         SessionRows rows = new SessionRows(heap, protocol);
         IdempotencyKeys keys = new IdempotencyKeys(store, alarms.leaps, settings, heap, continuations, protocol);

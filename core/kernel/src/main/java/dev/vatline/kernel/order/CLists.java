@@ -59,7 +59,7 @@ public final class CLists {
         fences = new FenceNotes(store, links, entries);
         entries.attach(fences);
         kin = new Kin(store, entries, handles);
-        labels = new Labels(store, entries, handles, kin);
+        labels = new Labels(store, this, entries, handles, kin);
         sizes = store.table(
                 Space.ENTRY_COUNTS,
                 (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),

@@ -57,7 +57,7 @@ public final class Entry extends Noted {
     /** If its vat has moved since it was added: the kernel where that was, which keeps its ticket. */
     int origin = Homes.NOWHERE;
 
-    /** How many times a client holds it, and which of its incarnations does. */
+    /** How many times a client holds it, and which of its incarnations does. A vat's is held once by its {@link #labelBreak}. */
     public long kept;
 
     public long keeper;
@@ -146,6 +146,11 @@ public final class Entry extends Noted {
 
     public boolean isShared() {
         return isShared;
+    }
+
+    /** Whether its holder has called it and does not know its value yet, so that no other reference can follow those calls. */
+    public boolean isCalledUnresolved() {
+        return isUnresolved() && calls > 0;
     }
 
     /** Whether it has failed, and its holder has yet to look. */

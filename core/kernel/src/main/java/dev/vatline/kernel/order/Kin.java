@@ -11,6 +11,8 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * she had been given the second object again by the first one's way. So if the two lead to different kernels, an ordinary splice joins them.
  *
  * <p>A holder's entries of one kin are a list, which moves with them. The last is the one that was called last, and the table here
- * is only an index to it.
+ * is only an index to it. The last one's fence covers the others' calls. The exception is a run of entries from before version 6, which
+ * were let go and so could follow nothing. They stand just before the last, {@linkplain Member#hasUnnamed marked}, until a call follows them.
  */
 public final class Kin {
     /** An entry's place in its list. */
@@ -99,10 +102,10 @@ public final class Kin {
         if (last == null) {
             append(holder, entry, null);
         } else if (breakOf(last) == null) {
-            link(find(holder, memberOf(last).previous), entry);
-            link(entry, last);
+            insert(holder, entry, last);
         } else {
             noteOldBreaks(holder, last);
+            followUnordered(holder, entry, last);
             if (!handles.followsLoss(last)) {
                 takeFence(entry, last);
             }
@@ -126,14 +129,44 @@ public final class Kin {
         if (last == null) {
             append(holder, entry, null);
         } else if (!entry.member.hasOldBreak
-                && (memberOf(last).hasOldBreak || (breakOf(last) == null && !last.isUsable()))) {
+                && (memberOf(last).hasOldBreak || (breakOf(last) == null && !last.isUsable() && entry.isUsable()))) {
+            followUnordered(holder, entry, last);
             followIfUsable(entry, last);
             append(holder, entry, last);
         } else {
             followIfUsable(last, entry);
-            link(find(holder, memberOf(last).previous), entry);
-            link(entry, last);
+            insert(holder, entry, last);
         }
+    }
+
+    /** Puts an entry before the last, and before those that the last does not follow. */
+    private void insert(long holder, Entry entry, Entry last) {
+        List<Entry> unordered = unordered(holder, last);
+        Entry next = unordered.isEmpty() ? last : unordered.getLast();
+        link(find(holder, memberOf(next).previous), entry);
+        link(entry, next);
+    }
+
+    private void followUnordered(long holder, Entry entry, Entry last) {
+        for (Entry earlier : unordered(holder, last)) {
+            if (!earlier.equals(entry)) {
+                followIfUsable(entry, earlier);
+            }
+        }
+    }
+
+    /** The entries just before the last whose calls nothing follows yet, from the nearest. */
+    private List<Entry> unordered(long holder, Entry last) {
+        List<Entry> run = new ArrayList<>(0);
+        for (long name = memberOf(last).previous; name != Names.NONE; ) {
+            Member member = memberOf(Objects.requireNonNull(entries.peek(holder, name)));
+            if (!member.hasUnnamed || member.hasOldBreak) {
+                break;
+            }
+            run.add(Objects.requireNonNull(find(holder, name)));
+            name = member.previous;
+        }
+        return run;
     }
 
     private void followIfUsable(Entry later, Entry earlier) {
@@ -201,10 +234,14 @@ public final class Kin {
 
     /** Has an entry follow all that its holder has sent to its kin, and break if that has. */
     private void follow(long holder, Entry entry) {
-        if (entry.member == null || entry.member.next == Names.NONE) {
+        if (entry.member == null) {
+            return;
+        } else if (entry.member.next == Names.NONE) {
+            followUnordered(holder, entry, entry);
             return;
         }
         Entry last = Objects.requireNonNull(lastOf(holder, labelOf(entry)));
+        followUnordered(holder, entry, last);
         takeFence(entry, last);
         entry.member.succeed(memberOf(last));
         entry.cut = entry.cut == null ? last.cut : entry.cut;

@@ -2,6 +2,7 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -16,14 +17,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A label is part of one entry, so it moves and ends with that entry, and the table here is only an index. A promise
  * hands its label to the object that it settles to, since the vat may keep only that object. A reference whose {@link Kin} is
  * that label stands in while no entry has it.
+ *
+ * <p>From cluster version 7 on, a noted break holds its entry. So it lasts until the vat renews the lane, whatever the vat keeps.
  */
 public final class Labels {
+    private final Store store;
+    private final CLists clists;
     private final Table<Entry> entries;
     private final Table<Long> index;
     private final Handles handles;
     private final Kin kin;
 
-    Labels(Store store, Table<Entry> entries, Handles handles, Kin kin) {
+    Labels(Store store, CLists clists, Table<Entry> entries, Handles handles, Kin kin) {
+        this.store = store;
+        this.clists = clists;
         this.handles = handles;
         this.kin = kin;
         this.entries = entries;
@@ -54,10 +61,38 @@ public final class Labels {
         return bearer == null || bearer.label == null ? null : bearer.labelBreak;
     }
 
-    public void noteBreak(long vat, long name, Outcome.@Nullable Failure failure) {
-        Entry bearer = bearerOf(vat, name);
-        if (bearer != null && bearer.label != null) {
-            Objects.requireNonNull(entries.edit(vat, bearer.handle.name)).labelBreak = failure;
+    /** A cut counts though the vat has {@code heard} of no break, since a flush passes the cut of its own turn's calls. */
+    public void noteBreak(long vat, long name, Outcome.@Nullable Failure heard) {
+        Entry found = bearerOf(vat, name);
+        Outcome.Failure failure = heard == null && found != null ? found.cut : heard;
+        if (found == null || (failure == null && found.labelBreak == null)) {
+            return;
+        }
+        Entry bearer = Objects.requireNonNull(entries.edit(vat, found.handle.name));
+        boolean holds = failure != null && store.version() >= Versions.V7;
+        if (holds && bearer.label == null && !isRenewed(vat, bearer)) {
+            put(vat, bearer, Objects.requireNonNull(bearer.handle.kin));
+        }
+        if (bearer.label != null) {
+            setBreak(vat, bearer, failure, holds);
+        }
+    }
+
+    /** Whether a vat has asked for a new reference in place of one that it has by its kin. */
+    private boolean isRenewed(long vat, Entry kindred) {
+        long current = find(vat, Objects.requireNonNull(kindred.handle.kin));
+        return Objects.requireNonNull(kindred.member).isReplaced
+                || (Names.isPromise(current) && clists.outcome(vat, current) == null);
+    }
+
+    private void setBreak(long vat, Entry entry, Outcome.@Nullable Failure failure, boolean holds) {
+        entry.labelBreak = failure;
+        if (holds && entry.kept == 0) {
+            entry.kept = 1;
+            clists.mention(vat, entry.handle.name);
+        } else if (!holds && entry.kept > 0) {
+            entry.kept = 0;
+            clists.unmention(vat, entry.handle.name);
         }
     }
 
@@ -79,20 +114,27 @@ public final class Labels {
         remove(vat, entry);
         Long earlier = index.put(vat, label.slot(), entry.handle.name);
         if (earlier != null) {
-            Objects.requireNonNull(entries.edit(vat, earlier)).label = null;
+            Entry replaced = Objects.requireNonNull(entries.edit(vat, earlier));
+            replaced.label = null;
+            setBreak(vat, replaced, null, false);
         }
         entry.label = label;
-        entry.labelBreak = null;
+        setBreak(vat, entry, null, false);
         handOver(vat, entry);
     }
 
-    /** Moves the label of a promise that has settled to another vat's object. */
+    /** Moves the label of a promise that has settled to another vat's object, with its break. */
     void handOver(long vat, Entry promise) {
         LabelId label = promise.label;
         if (label != null && promise.outcome instanceof Outcome.Reference(long object)) {
             Entry value = Objects.requireNonNull(entries.edit(vat, object));
             if (!handles.isOwn(vat, value.handle)) {
+                Outcome.Failure broken = promise.labelBreak;
+                boolean holds = promise.kept > 0;
                 put(vat, value, label);
+                if (broken != null) {
+                    setBreak(vat, value, broken, holds);
+                }
             }
         }
     }

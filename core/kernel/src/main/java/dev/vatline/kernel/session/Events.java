@@ -26,17 +26,23 @@ public final class Events {
     private static final int WINDOW_BYTES = 8 << 20;
     private static final int STEP_ENTRIES = 64;
 
+    /** No incarnation has this epoch. */
+    private static final long NO_KEEPER = 0;
+
+    final LaneQuestions lanes;
+
     private final long windowBytes;
     private final CLists clists;
     private final UnseenResults unseen;
     private final Queues<Event> events;
     private final Set<Long> sessionsWithNews = new LinkedHashSet<>();
 
-    public Events(Store store, CLists clists, UnseenResults unseen, long hardBytes) {
+    public Events(Store store, CLists clists, UnseenResults unseen, LaneQuestions lanes, long hardBytes) {
         // Calls that others send to a client must not take it past the cap.
         windowBytes = Math.min(WINDOW_BYTES, Math.ceilDiv(hardBytes, 2));
         this.clists = clists;
         this.unseen = unseen;
+        this.lanes = lanes;
         events = new Queues<>(store.table(Space.EVENTS, Event::write, Event::read));
     }
 
@@ -114,6 +120,16 @@ public final class Events {
         }
     }
 
+    /** Whether to tell the client now of a promise that has settled. A request for a lane goes if it was kept only for its calls. */
+    boolean mayTell(Session session, long promise) {
+        if (kept(session, promise) > 0) {
+            return lanes.takeTurn(session.id, promise);
+        } else if (lanes.has(session.id, promise)) {
+            letGo(session, promise, false);
+        }
+        return false;
+    }
+
     /** Releases some of what earlier incarnations kept. */
     void sweep(Session session) {
         long[] names = clists.names(session.id, session.sweepFrom, STEP_ENTRIES);
@@ -141,6 +157,11 @@ public final class Events {
      */
     private void letGo(Session session, long name, boolean isReleased) {
         Entry entry = Objects.requireNonNull(clists.edit(session.id, name));
+        if (entry.isCalledUnresolved() && lanes.has(session.id, name)) {
+            entry.keeper = NO_KEEPER;
+            return;
+        }
+        lanes.remove(session.id, name);
         if (isReleased) {
             unseen.letGo(session.id, entry, !entry.hasSeveralMentions());
         } else {

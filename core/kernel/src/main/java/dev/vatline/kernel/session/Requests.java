@@ -22,6 +22,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
+import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
@@ -166,6 +167,9 @@ public final class Requests {
         } else {
             effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
             apply(session, request.acts());
+            if (session.isLasting) {
+                noteLaneQuestions(session, request.acts());
+            }
             if (once != null && !once.onlyReads()) {
                 keys.remember(session, once);
             }
@@ -237,6 +241,16 @@ public final class Requests {
             // The client must hear of it before it gets a call that came through it.
             Vat vat = vats.edit(session.id);
             vat.noticesFirst = vat.notices.tail();
+        }
+    }
+
+    private void noteLaneQuestions(Session session, List<Act> acts) {
+        for (Act act : acts) {
+            if (act instanceof Act.Send(long target, Value message, long result) && Names.isHost(target)) {
+                surroundings.namesIn(message).stream()
+                        .filter(use -> use.lane() != null)
+                        .forEach(lane -> sessions.askedForLane(session, result, lane));
+            }
         }
     }
 

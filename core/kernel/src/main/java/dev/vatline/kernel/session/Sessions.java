@@ -3,6 +3,7 @@ package dev.vatline.kernel.session;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
@@ -13,6 +14,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.kernel.vat.Continuation;
 import dev.vatline.kernel.vat.Vat;
@@ -214,10 +216,17 @@ public final class Sessions {
         return events.hasRoom(peek(id));
     }
 
+    /** Comes after a request has asked a host for a lane. */
+    void askedForLane(Session session, long promise, NameUse lane) {
+        if (store.version() >= Versions.V7 && events.kept(session, promise) > 0) {
+            events.lanes.add(session.id, promise, lane);
+        }
+    }
+
     /** Tells the client of a promise that has settled, if it still holds it. */
     public void tell(long id, long promise, Outcome outcome, boolean isThroughOthers) {
         Session session = edit(id);
-        if (events.kept(session, promise) == 0) {
+        if (!events.mayTell(session, promise)) {
             return;
         }
         events.give(
@@ -286,7 +295,7 @@ public final class Sessions {
         }
         if (session.openCalls > 0) {
             openCalls.abandon(session);
-        } else if (!rows.remove(session)) {
+        } else if (!events.lanes.dismantle(id) && !rows.remove(session)) {
             sessions.remove(id, 0);
         }
         return true;

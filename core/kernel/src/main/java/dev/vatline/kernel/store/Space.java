@@ -183,7 +183,11 @@ public enum Space {
     /** (0, 0) until the raise to version 7 is over, and (1, 0): the next entry to look at for such objects. */
     KIN_SWEEP(90),
     /** (vat, object): an entry that came with a moving vat, and has yet to join its kin. From version 7 on. */
-    ARRIVED_KIN(91);
+    ARRIVED_KIN(91),
+    /** (session, promise): a request for a lane, until its answer is told. From version 7 on. */
+    LANE_QUESTIONS(92),
+    /** (session, hash of a lane): the last of those for that lane. From version 7 on. */
+    LAST_LANE_QUESTIONS(93);
 
     /** One more than the highest code. The code of a space that has gone is never used again. */
     public static final int CODES = values()[values().length - 1].code + 1;

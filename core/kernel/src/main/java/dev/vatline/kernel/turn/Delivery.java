@@ -166,6 +166,11 @@ public interface Delivery {
         return true;
     }
 
+    /** False if no reference of the vat's {@linkplain #isLabelled is labelled}. It reads no row. */
+    default boolean mayHaveLabels() {
+        return false;
+    }
+
     /** The reference that the vat holds under a {@linkplain Act.Label label}, or {@link Names#NONE}. */
     default long labelled(LabelId label) {
         return Names.NONE;

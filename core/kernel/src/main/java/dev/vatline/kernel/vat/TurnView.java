@@ -305,6 +305,11 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
+    public boolean mayHaveLabels() {
+        return !turns.protocol.clists.labels.isEmpty();
+    }
+
+    @Override
     public long labelled(LabelId label) {
         return turns.protocol.clists.labels.find(vat.id, label);
     }

@@ -7,6 +7,8 @@ import dev.vatline.base.Versions;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -43,7 +45,21 @@ public final class Script {
     }
 
     public Script(Settings settings, int kernels, int clusterVersion) {
-        rig = new Rig(1, kernels, Set.of(), settings, clusterVersion, _ -> this::run);
+        this(settings, kernels, clusterVersion, Surroundings.NONE);
+    }
+
+    public Script(Settings settings, int kernels, int clusterVersion, Surroundings surroundings) {
+        rig = new Rig(1, kernels, Set.of(), settings, clusterVersion, _ -> new Programs() {
+            @Override
+            public Turn run(Delivery delivery) {
+                return Script.this.run(delivery);
+            }
+
+            @Override
+            public Surroundings surroundings() {
+                return surroundings;
+            }
+        });
         client = caller(0, "main", false);
     }
 

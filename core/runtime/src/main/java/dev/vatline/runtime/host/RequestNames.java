@@ -18,7 +18,8 @@ final class RequestNames {
             ValueReader in = ValueReader.open(message, null);
             in.startList();
             return switch (in.nextName()) {
-                case "lookup", "service", "configureService", "describeService", "joinService" ->
+                case "service" -> List.of(new NameUse(in.nextName(), false, in.nextName()));
+                case "lookup", "configureService", "describeService", "joinService" ->
                     List.of(new NameUse(in.nextName(), false));
                 case "end", "createService" -> List.of(new NameUse(in.nextName(), true));
                 case "create" -> inRecord(in, true);

@@ -213,6 +213,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public boolean mayHaveLabels() {
+        return kernel.mayHaveLabels();
+    }
+
+    @Override
     public long labelled(LabelId label) {
         requireHeadroom();
         return read(() -> kernel.labelled(label));

@@ -293,13 +293,15 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (!caller.isEmpty()) {
             callerRounds().attribute(origin.lane(), caller);
         }
+        if (!isBreaking(source) && !refusedCallers().hasBroken(origin)) {
+            return Promise.done();
+        }
         // It may be the only message that names the sender of the calls before it.
-        if (origin.caller() != Names.NONE
-                && (isBreaking(source) || refusedCallers().hasBroken(origin))) {
+        if (origin.caller() != Names.NONE) {
             breakOff(source);
             hasRefused(origin);
         }
-        return Promise.done();
+        return Promise.failed(Outcomes.toFailure(Unattempted.behindARefusal()));
     }
 
     @Override

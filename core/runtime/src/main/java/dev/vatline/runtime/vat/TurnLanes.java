@@ -6,15 +6,20 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.values.NameHandle;
+import dev.vatline.values.NamesOnly;
 import dev.vatline.values.References;
+import dev.vatline.values.ValueReader;
 import dev.vatline.values.Values;
 import dev.vatline.values.service.LaneName;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +28,18 @@ import java.util.function.Supplier;
 
 /**
  * Gives a vat one reference for each lane, so that E-order covers all its calls there. The kernel finds a reference that the vat
- * holds by its label. A turn that calls one also saves a step that holds it until the service has those calls.
+ * holds by its label, so the program must not decide alone when that goes. A turn that calls one also saves a step that holds it
+ * until the service has those calls, and one that passes it saves a step that holds it until the copy has arrived.
  */
 final class TurnLanes {
-    /** The method of that step, which runs none of the program's code. */
+    /** The method of those steps, which runs none of the program's code. */
     private static final String FLUSHED = "service.flushed";
+
+    /** Its method, the flush's result and the lane. */
+    private static final int FLUSH_STEP_ITEMS = 3;
+
+    /** Goes to an own object behind a message that has a lane. Release 0.6.0 refuses it, which shows as well that it has arrived. */
+    private static final Value PASSED = Values.message("service.passed", List.of(), NamesOnly.SCOPE);
 
     private final TurnScope scope;
     private final List<Act> acts;
@@ -77,45 +89,131 @@ final class TurnLanes {
     }
 
     /** Adds the last of a turn's sends. A service's own labels are those of its receipts. */
-    void flush() {
-        Set<Long> called = Set.of();
-        for (Act act : acts) {
-            if (act instanceof Act.Send(long target, Value _, long _)
-                    && !Names.isHost(target)
-                    && (asked.contains(target) || scope.delivery().isLabelled(target))
-                    && !scope.delivery().program().equals(Surroundings.SERVICE)) {
-                called = called.isEmpty() ? new LinkedHashSet<>() : called;
-                called.add(target);
-            }
+    void finish(Outcome outcome) {
+        Delivery delivery = scope.delivery();
+        if ((!asked.isEmpty() || delivery.mayHaveLabels())
+                && !Names.isHost(delivery.object())
+                && !delivery.program().equals(Surroundings.SERVICE)) {
+            List<Act> own = List.copyOf(acts);
+            flush(own);
+            holdPassed(own, outcome);
         }
-        called.forEach(this::holdUntilFlushed);
     }
 
-    private void holdUntilFlushed(long lane) {
-        scope.add(new Act.Trail(lane), 0);
-        long answer = scope.call(
-                        scope.handle(lane),
-                        Values.message(LaneName.FLUSH, List.of(scope.delivery().vatName()), scope))
-                .name();
-        scope.await(Values.message(FLUSHED, List.of(untyped(answer), untyped(lane)), scope), answer);
+    private boolean isLane(long reference) {
+        return !Names.isHost(reference)
+                && (asked.contains(reference) || scope.delivery().isLabelled(reference));
+    }
+
+    private void flush(List<Act> own) {
+        Set<Long> called = new HashSet<>();
+        for (Act act : own) {
+            if (act instanceof Act.Send(long lane, Value _, long _) && isLane(lane) && called.add(lane)) {
+                long answer = trail(
+                        lane,
+                        Values.message(LaneName.FLUSH, List.of(scope.delivery().vatName()), scope));
+                scope.await(Values.message(FLUSHED, List.of(untyped(answer), untyped(lane)), scope), answer);
+            }
+        }
+    }
+
+    /**
+     * A message is no holder. If a lane's entry went while its only copy was on the way to another of the vat's objects, the next
+     * request would give a promise whose calls have no order with those on the copy.
+     */
+    private void holdPassed(List<Act> own, Outcome outcome) {
+        Map<Long, Set<Long>> byOwnTarget = new LinkedHashMap<>();
+        Set<Long> resolved = lanesIn(outcome.references());
+        for (Act act : own) {
+            if (act instanceof Act.Resolve resolve) {
+                resolved.addAll(lanesIn(resolve.outcome().references()));
+            } else if (act instanceof Act.Send(long target, Value message, long _) && message.references().length > 0) {
+                Set<Long> lanes = lanesIn(message.references());
+                if (!lanes.isEmpty() && isOwn(target, own)) {
+                    byOwnTarget
+                            .computeIfAbsent(target, _ -> new LinkedHashSet<>())
+                            .addAll(lanes);
+                } else if (Names.isPromise(target)) {
+                    resolved.addAll(lanes);
+                }
+            }
+        }
+        byOwnTarget.forEach((target, lanes) -> {
+            long delivered = trail(target, PASSED);
+            lanes.forEach(lane -> holdUntil(delivered, lane));
+        });
+        // Nothing says who gets a result. Each promise here adds a hop, so the second settles after a result in this
+        // kernel.
+        resolved.forEach(lane -> holdUntil(promiseFor(promiseFor(lane)), lane));
+    }
+
+    private boolean isOwn(long target, List<Act> own) {
+        long object =
+                Names.isPromise(target) && scope.delivery().settled(target) instanceof Outcome.Reference(long value)
+                        ? value
+                        : target;
+        return Names.kind(object) == Names.Kind.OBJECT
+                && !Names.isHost(object)
+                && (scope.delivery().isInVat(object) || own.contains(new Act.MakeObject(object)));
+    }
+
+    /** A settled promise travels with its value, so those are searched too. */
+    private Set<Long> lanesIn(long[] references) {
+        Set<Long> lanes = new LinkedHashSet<>();
+        Set<Long> seen = new HashSet<>();
+        for (Deque<long[]> pending = new ArrayDeque<>(List.of(references)); !pending.isEmpty(); ) {
+            for (long name : pending.remove()) {
+                if (isLane(name)) {
+                    lanes.add(name);
+                } else if (Names.isPromise(name)
+                        && seen.add(name)
+                        && scope.delivery().settled(name) instanceof Outcome.Data data) {
+                    pending.add(data.references());
+                }
+            }
+        }
+        return lanes;
+    }
+
+    /** Sends a message behind all of the turn's others to a target, and returns its result. */
+    private long trail(long target, Value message) {
+        scope.add(new Act.Trail(target), 0);
+        return scope.call(scope.handle(target), message).name();
+    }
+
+    private long promiseFor(long reference) {
+        return scope.settled(new Outcome.Reference(reference)).name();
+    }
+
+    /** The step's third argument says that it has no flush. Release 0.6.0 can run it too. */
+    private void holdUntil(long promise, long lane) {
+        scope.await(Values.message(FLUSHED, List.of(untyped(promise), untyped(lane), true), scope), promise);
     }
 
     private Remote untyped(long name) {
         return References.proxy(scope.handle(name), Remote.class);
     }
 
-    static boolean isFlushed(Delivery delivery) {
+    /** Whether a delivery is one of those that this class makes, and so runs none of the program's code. */
+    static boolean owns(Delivery delivery) {
         return delivery.isContinuation()
-                && delivery.message().references().length == 2
-                && Values.methodOf(delivery.message()).equals(FLUSHED);
+                ? delivery.message().references().length == 2
+                        && Values.methodOf(delivery.message()).equals(FLUSHED)
+                : !delivery.isIdle()
+                        && delivery.message().sizeBytes() == PASSED.sizeBytes()
+                        && PASSED.equals(delivery.message());
     }
 
-    /** Notes whether the lane is broken. Looking at the flush's failure keeps it from the operator's list. */
-    static Turn letGo(Delivery flushed) {
-        long answer = flushed.message().references()[0];
-        long lane = flushed.message().references()[1];
-        Outcome.Failure broken = LaneName.breakShownBy(flushed.outcome(answer), flushed.settled(lane));
-        boolean isNews = (broken == null) != (flushed.labelBreak(lane) == null);
-        return new Turn(isNews ? List.of(new Act.NoteBreak(lane, broken)) : List.of(), Outcome.Data.NOTHING);
+    /** After a flush it notes whether the lane is broken. Looking at a failure keeps it from the operator's list. */
+    static Turn run(Delivery delivery) {
+        if (!delivery.isContinuation()) {
+            return new Turn(List.of(), Outcome.Data.NOTHING);
+        }
+        Outcome outcome = delivery.outcome(delivery.message().references()[0]);
+        long lane = delivery.message().references()[1];
+        Outcome.Failure broken = LaneName.breakShownBy(outcome, delivery.settled(lane));
+        boolean isKnown = ValueReader.listSize(delivery.message()) == FLUSH_STEP_ITEMS
+                && (broken != null || outcome instanceof Outcome.Data);
+        return new Turn(isKnown ? List.of(new Act.NoteBreak(lane, broken)) : List.of(), Outcome.Data.NOTHING);
     }
 }

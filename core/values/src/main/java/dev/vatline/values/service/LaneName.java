@@ -19,6 +19,8 @@ public record LaneName(String service, String lane) {
     private static final Set<String> BREAKS =
             Set.of("ServiceFull", "ConnectionCut", "Stranded", "VatEnded", "Abandoned");
 
+    private static final Set<String> NO_REFERENCE = Set.of("NoSuchVat", "NotAllowed", "BadName");
+
     /**
      * How later calls on a lane's reference would fail, or null if it is whole. A flush can also fail alone, as on a vat that is no service.
      *
@@ -26,14 +28,15 @@ public record LaneName(String service, String lane) {
      */
     public static Outcome.@Nullable Failure breakShownBy(@Nullable Outcome flush, @Nullable Outcome request) {
         return flush instanceof Outcome.Failure failure
+                        && !foundNothing(request)
                         && (BREAKS.contains(failure.type()) || request instanceof Outcome.Failure)
                 ? failure.asNotRun()
                 : null;
     }
 
-    /** Whether a request for a lane found no service, and so gave no reference that could be kept. */
+    /** Whether a request for a lane found no service that its caller may call, and so gave no reference that could break. */
     public static boolean foundNothing(@Nullable Outcome outcome) {
-        return outcome instanceof Outcome.Failure failure && failure.type().equals("NoSuchVat");
+        return outcome instanceof Outcome.Failure failure && NO_REFERENCE.contains(failure.type());
     }
 
     /** Labels are saved, so this cannot change. A lane's name may be a stranger's choice, so no weaker hash will do. */

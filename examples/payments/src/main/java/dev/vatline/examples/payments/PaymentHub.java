@@ -93,8 +93,10 @@ public final class PaymentHub extends Durable<HubSteps> implements Hub, HubSteps
         if (isClear.succeeded()) {
             return cleared(payment);
         }
-        // The reference is broken for good if the service was missing, so the next payment asks for another.
-        lanes.remove(payment.from().toString());
+        // The failure may have broken the lane. This payment waits for an approval, so the payer's next one may go on.
+        String payer = payment.from().toString();
+        lanes.remove(payer);
+        var _ = directory().renewService(screener.orElseThrow(), Screening.class, payer);
         return Promise.of(payment);
     }
 

@@ -191,8 +191,8 @@ final class ProgramsCheck {
             List<String> lanes = LaneCalls.in(jar);
             if (!lanes.isEmpty()) {
                 concerns.add(Concern.note(
-                        ("The program %s asks for services' lanes. From version 6 it is given a broken one again while it"
-                                        + " holds that, so call renewService where it asks after a failure:%n%s")
+                        ("The program %s asks for services' lanes. From version 7 it is given a broken one again until it"
+                                        + " renews that, so call renewService where it asks after a failure:%n%s")
                                 .formatted(program, lines(lanes))));
             }
         } catch (ProgramRefused why) {

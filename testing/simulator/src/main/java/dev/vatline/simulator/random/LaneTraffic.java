@@ -25,6 +25,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -39,7 +40,7 @@ final class LaneTraffic {
     private static final int ACTS_ON_OLD_REFERENCES = 40;
     private static final int MOST_EARLY_ACTS = 150;
     private static final List<Source> FRESH = List.of(Source.LOOKUP, Source.RENEWAL, Source.HAND_OVER);
-    private static final Duration PATIENCE = Duration.ofMinutes(30);
+    static final Duration PATIENCE = Duration.ofMinutes(30);
 
     private final World world;
     private final SplittableRandom dice;
@@ -50,6 +51,7 @@ final class LaneTraffic {
     private final Narrow bystander;
     private final SimulatedClient process;
     private final List<LaneHolder> vats;
+    private final LaneAskingTraffic asking;
     private final List<Narrow> held = new ArrayList<>();
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private int round;
@@ -86,6 +88,7 @@ final class LaneTraffic {
         });
         vats.forEach(vat -> director.await(vat.beginRound(sources(), vats.getFirst())));
         world.await(beginRound());
+        asking = new LaneAskingTraffic(world, setting.seed(), director, options);
     }
 
     void start() {
@@ -94,6 +97,7 @@ final class LaneTraffic {
             awaitRaise();
         } else {
             actSoon(MOST_ACTS);
+            asking.start();
         }
     }
 
@@ -111,6 +115,7 @@ final class LaneTraffic {
             vats.forEach(vat -> unfinished.add(director.future(vat.beginRound(oldAndNew(), anyOf(vats)))));
             var _ = beginRound(oldAndNew());
             actSoon(MOST_ACTS);
+            asking.start();
         });
     }
 
@@ -142,7 +147,8 @@ final class LaneTraffic {
                 () -> unanswered == 0 && unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
             throw world.failure("a request in a narrow lane has no answer");
         }
-        vats.forEach(this::awaitRefusals);
+        asking.finish();
+        vats.forEach(vat -> awaitRefusals(world, vat::refusals, ledger));
         // An earlier process's calls are ahead of this one, and may still fill the backlog.
         for (int tries = 0; tries < 100 && (tries == 0 || !ledger.hasRun(CLIENT, round)); tries++) {
             world.await(beginRound());
@@ -164,9 +170,9 @@ final class LaneTraffic {
         director.close();
     }
 
-    private void awaitRefusals(LaneHolder vat) {
+    static void awaitRefusals(World world, Supplier<Promise<List<LaneHolder.Refused>>> question, LaneLedger ledger) {
         for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
-            Promise<List<LaneHolder.Refused>> refusals = vat.refusals();
+            Promise<List<LaneHolder.Refused>> refusals = question.get();
             if (world.runUntil(refusals::isSettled, PATIENCE)
                     && refusals.failure().isEmpty()) {
                 refusals.get().forEach(refused -> ledger.refused(refused.call(), refused.why()));

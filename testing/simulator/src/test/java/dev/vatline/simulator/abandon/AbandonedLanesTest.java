@@ -22,7 +22,7 @@ class AbandonedLanesTest {
     }
 
     interface Caller extends Remote {
-        /** Keeps what {@code service} gives, and asks again at once after each failure. */
+        /** Keeps what {@code service} gives, and renews the lane at once after each failure but the last. */
         Promise<Integer> insist(int tries);
 
         Promise<Void> drop();
@@ -49,7 +49,11 @@ class AbandonedLanesTest {
 
         @Override
         public Promise<Integer> tried(Promise<Integer> result, int tries) {
-            return result.succeeded() || tries == 0 ? result : insist(tries);
+            if (result.succeeded() || tries == 0) {
+                return result;
+            }
+            kept = directory().renewService(service, Counter.class, "a");
+            return insist(tries);
         }
 
         @Override
@@ -65,7 +69,7 @@ class AbandonedLanesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aVatThatAsksAgainReachesTheServiceThatReplacesIt(boolean hadItsLane) {
+    void aVatThatRenewsItsLaneReachesTheServiceThatReplacesIt(boolean hadItsLane) {
         create("south");
         Caller caller = client.await(client.create(
                 site.nameInShard(1),
@@ -81,7 +85,8 @@ class AbandonedLanesTest {
         assertThat(site.failureOf(lost)).isEqualTo("Abandoned");
         create("east");
 
-        assertThat(client.await(caller.insist(100))).isEqualTo(7);
+        assertThat(site.failureOf(caller.insist(1))).isEqualTo("Abandoned");
+        assertThat(client.await(caller.insist(2))).isEqualTo(7);
         client.await(caller.drop());
         site.world.run(Duration.ofSeconds(10));
         assertThat(site.world.allRows(0)).noneMatch(row -> row.key()[0] == Space.LABELS.code());

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. */
+/** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. At cluster version 6 a vat can also renew a lane by letting it go. */
 class BrokenLanesTest {
     interface Bank extends Remote {
         Promise<Void> pay(int number, byte[] load);
@@ -183,8 +183,8 @@ class BrokenLanesTest {
 
     @ParameterizedTest
     @EnumSource
-    void aVatThatAsksAgainAfterEachFailureReachesAServiceThatWasCreatedAgain(Habit habit) {
-        start(plan(), ServicePolicy.DEFAULT);
+    void atVersionSixAVatThatAsksAgainReachesAServiceThatWasCreatedAgain(Habit habit) {
+        start(plan().clusterVersion(Versions.V6), ServicePolicy.DEFAULT);
         client.await(till.keep());
         world.settle();
         client.await(client.end(NAME));
@@ -196,8 +196,8 @@ class BrokenLanesTest {
 
     @ParameterizedTest
     @EnumSource
-    void aVatThatAsksAgainAfterEachFailureGoesOnOnceTheBacklogHasRoom(Habit habit) {
-        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+    void atVersionSixAVatThatAsksAgainGoesOnOnceTheBacklogHasRoom(Habit habit) {
+        start(plan().clusterVersion(Versions.V6), ServicePolicy.DEFAULT.withBacklogBytes(1));
         serve();
         client.await(till.keep());
         assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
@@ -208,15 +208,92 @@ class BrokenLanesTest {
 
     @ParameterizedTest
     @EnumSource
-    void aVatThatAsksAgainAfterEachFailureGoesOnAfterACut(Habit habit) {
-        cutTheLane();
+    void atVersionSixAVatThatAsksAgainGoesOnAfterACut(Habit habit) {
+        cutTheLane(plan().clusterVersion(Versions.V6));
 
         assertThatAllInsistWithSuccess(habit, 5);
     }
 
     @Test
+    void aVatThatKeepsNoLaneHasItsRefusalLastThroughAMoveAndACrash() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        var _ = till.pay(0, 1, 0);
+        assertThat(failureOf(till.pay(1, 1, 0))).isEqualTo("ServiceFull");
+        serve();
+        world.settle();
+        client.await(client.frontDesk().move(Move.to("till", 2, Move.Authority.FORCED)));
+        world.settle();
+        world.leaderOf(2).crash();
+        world.heal();
+
+        assertThatOnlyARenewalEnds("ServiceFull");
+        assertThat(paid).containsExactly(0, 101, 102);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVatThatKeepsNoLaneHasItsCutLastThoughItsEarlierCallsSucceed(boolean isSettled) {
+        startWithLowCaps(plan());
+        if (isSettled) {
+            client.await(till.keep());
+            world.settle();
+        }
+        var _ = till.pay(0, 20, 8 << 10);
+        var _ = till.drop();
+        assertThat(failureOf(till.pay(20, 1, 0))).isEqualTo("ConnectionCut");
+
+        assertThatOnlyARenewalEnds("ConnectionCut");
+    }
+
+    @Test
+    void aVatThatWasRefusedOnALaneThatItWasGivenIsRefusedOnTheResultOfService() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        Bank given = client.await(client.service(NAME, Bank.class, "a"));
+        assertThat(failureOf(till.payOn(given, 0, 2, 0))).isEqualTo("ServiceFull");
+        serve();
+
+        assertThatOnlyARenewalEnds("ServiceFull");
+    }
+
+    @Test
+    void aVatWhoseServiceHasEndedReachesTheNextOneByARenewal() {
+        start(plan(), ServicePolicy.DEFAULT);
+        client.await(till.keep());
+        world.settle();
+        client.await(client.end(NAME));
+        world.createService(NAME, ServicePolicy.DEFAULT);
+        serve();
+        assertThat(failureOf(till.pay(0, 1, 0))).isEqualTo("VatEnded");
+        client.await(till.drop());
+
+        assertThatOnlyARenewalEnds("VatEnded");
+    }
+
+    @Test
+    void aClientThatHasReleasedItsRefusedLanesHasThemStayBroken() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        var _ = till.pay(0, 1, 0);
+        world.run(Duration.ofSeconds(1));
+        for (int round = 0; round < 3; round++) {
+            for (String name : List.of("b", "c")) {
+                Bank lane = client.service(NAME, Bank.class, name);
+                assertThat(failureOf(lane.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+                client.release(lane);
+            }
+            serve();
+            world.settle();
+        }
+
+        client.await(client.renewService(NAME, Bank.class, "b").pay(2, new byte[0]));
+        client.await(client.service(NAME, Bank.class, "b").pay(3, new byte[0]));
+        assertThat(failureOf(client.service(NAME, Bank.class, "c").pay(4, new byte[0])))
+                .isEqualTo("ServiceFull");
+        assertThat(paid).containsExactly(0, 2, 3);
+    }
+
+    @Test
     void aCutLaneStaysBrokenWhileItIsHeldUntilItIsMended() {
-        cutTheLane();
+        cutTheLane(plan());
         List<Integer> before = List.copyOf(paid);
         for (int round = 0; round < 3; round++) {
             assertThat(failureOf(till.pay(100, 1, 0))).isEqualTo("ConnectionCut");
@@ -266,7 +343,7 @@ class BrokenLanesTest {
 
     @Test
     void aLaneThatIsCutWhileItIsStillAPromiseStaysBrokenAsAnObject() {
-        startWithLowCaps();
+        startWithLowCaps(plan());
         assertThat(failureOf(till.keepAndPay(20, 8 << 10))).isEqualTo("ConnectionCut");
         world.settle();
 
@@ -289,7 +366,7 @@ class BrokenLanesTest {
 
     @Test
     void aCutOfOneReferenceBreaksTheVatsOtherOneAlsoAfterTheFirstHasGone() {
-        startWithLowCaps();
+        startWithLowCaps(plan());
         client.await(till.keep());
         world.settle();
         Bank other = client.await(client.service(NAME, Bank.class, "a"));
@@ -422,21 +499,21 @@ class BrokenLanesTest {
     }
 
     @Test
-    void aClientThatAlwaysHasAResultOfServiceReachesAServiceThatWasCreatedAgain() {
+    void aClientWhoseServiceHasEndedReachesTheNextOneByARenewal() {
         start(plan(), ServicePolicy.DEFAULT);
         Bank bank = client.await(client.service(NAME, Bank.class, "a"));
         client.await(client.end(NAME));
         world.createService(NAME, ServicePolicy.DEFAULT);
         serve();
-        for (int tries = 0;
-                tries < TRIES && !failureOf(bank.pay(0, new byte[0])).isEmpty();
-                tries++) {
-            Bank next = client.service(NAME, Bank.class, "a");
+        for (int round = 0; round < 3; round++) {
+            assertThat(failureOf(bank.pay(0, new byte[0]))).isEqualTo("VatEnded");
             client.release(bank);
-            bank = next;
+            world.settle();
+            bank = client.service(NAME, Bank.class, "a");
         }
+        client.await(client.renewService(NAME, Bank.class, "a").pay(1, new byte[0]));
 
-        assertThat(paid).containsExactly(0);
+        assertThat(paid).containsExactly(1);
     }
 
     @Test
@@ -480,18 +557,29 @@ class BrokenLanesTest {
         return caller.once("key", () -> bank.pay(0, new byte[0]));
     }
 
-    private void startWithLowCaps() {
+    private void startWithLowCaps(Plan plan) {
         Caps low = new Caps(8 << 10, 16 << 10, Long.MAX_VALUE, 50_000, 100_000);
-        start(plan().settings(Settings.DEFAULT.with(low)), ServicePolicy.DEFAULT);
+        start(plan.settings(Settings.DEFAULT.with(low)), ServicePolicy.DEFAULT);
         serve();
     }
 
-    private void cutTheLane() {
-        startWithLowCaps();
+    private void cutTheLane(Plan plan) {
+        startWithLowCaps(plan);
         client.await(till.keep());
         world.settle();
         assertThat(failureOf(till.pay(0, 20, 8 << 10))).isEqualTo("ConnectionCut");
         world.settle();
+    }
+
+    private void assertThatOnlyARenewalEnds(String failure) {
+        for (int round = 0; round < 3; round++) {
+            world.settle();
+            assertThat(failureOf(till.pay(100, 1, 0))).isEqualTo(failure);
+        }
+        client.await(till.renewAndPay(101));
+        client.await(till.pay(102, 1, 0));
+        assertThat(paid).doesNotContain(100);
+        assertNothingIsLeft();
     }
 
     private void assertThatAllInsistWithSuccess(Habit habit, int callers) {

@@ -500,11 +500,11 @@ class LanesFromBeforeTheRaiseTest {
         assertThat(rows.size()).isZero();
     }
 
-    @Test
-    @ExpectedToFail("a reference that has been let go can send no splice")
-    void aCallFollowsTheHeldUpCallsOfTwoOldReferencesThatWereLetGo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCallFollowsTheHeldUpCallsOfTwoOldReferencesThatWereLetGo(boolean isReversed) {
         startService("east");
-        List<Bank> lanes = lookUp(2);
+        List<Bank> lanes = isReversed ? lookUp(2).reversed() : lookUp(2);
         Till witness = till("witness", 0);
         holdCallsThatCarry(witness);
         var _ = lanes.getFirst().pay(0, witness);

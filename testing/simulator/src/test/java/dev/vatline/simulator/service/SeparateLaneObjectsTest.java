@@ -243,6 +243,10 @@ class SeparateLaneObjectsTest {
     }
 
     private void holdCallsThatCarry(Remote witness) {
+        holdCallsThatCarry(world, witness);
+    }
+
+    static void holdCallsThatCarry(World world, Remote witness) {
         long name = References.handleOf(witness).name();
         for (int kernel : world.kernelIds()) {
             Gate gate = FieldSupport.extraction().fieldValue("protocol.links.gate", Gate.class, world.kernel(kernel));
