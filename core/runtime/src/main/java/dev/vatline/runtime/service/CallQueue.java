@@ -93,7 +93,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     /** For each call, the workers of its attempts that have timed out and still run. */
     private final Table<Long, List<Long>> overruns = table();
 
-    /** The calls that were given up during such an attempt. Their lanes wait for it. */
+    /** The calls whose latest attempts began beside such a one, which may have taken effect since. */
+    private final Table<Long, Boolean> contested = table();
+
+    /** The calls that have failed during such an attempt. Their lanes wait for it. */
     private final Table<Long, Head> lingering = table();
 
     /** See {@link CallerRounds}. */
@@ -503,6 +506,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             if (Lane.fitsABatch(job.message().unpack(ServiceProgram.scope()))) {
                 running.put(row.key(), row.value().givenTo(worker));
                 runningCalls++;
+                if (overruns.containsKey(row.key())) {
+                    contested.put(row.key(), true);
+                } else if (row.value().attempts() > 0) {
+                    contested.remove(row.key());
+                }
                 jobs.add(new Job(
                         job.number,
                         job.id,
@@ -695,21 +703,22 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private void giveUp(long number, Head head) {
-        settle(
+        answer(
                 number,
                 head,
                 Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
-        if (overruns.containsKey(number)) {
-            lingering.put(number, head.failed(true, "giving up, and the lane waits for an attempt that still runs"));
+    }
+
+    /** After a success, an attempt that still runs is a repeat, which its key makes harmless. A failure may have stored no key. */
+    private void answer(long number, Head head, Outcome outcome) {
+        boolean isOverrun = overruns.containsKey(number);
+        boolean isContested = isOverrun || contested.containsKey(number);
+        settle(number, head, isContested && outcome instanceof Outcome.Failure failure ? failure.asUnknown() : outcome);
+        if (isOverrun && outcome instanceof Outcome.Failure) {
+            lingering.put(number, head.failed(true, "a failure, and the lane waits for an attempt that still runs"));
         } else {
             advanceLane(number, head);
         }
-    }
-
-    /** An attempt that still runs is a repeat, which its key makes harmless. */
-    private void answer(long number, Head head, Outcome outcome) {
-        settle(number, head, outcome);
-        advanceLane(number, head);
     }
 
     /** The head must have left its table. */
@@ -718,6 +727,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         forget(number);
         if (!head.trouble().isEmpty()) {
             restsBegun.remove(number);
+            contested.remove(number);
         }
         resolve(
                 call.answer,

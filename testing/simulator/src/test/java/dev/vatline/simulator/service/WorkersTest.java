@@ -267,6 +267,33 @@ class WorkersTest {
         world.await(stopped);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalBesideAnAttemptThatStillRunsIsUnknownAndItsLaneWaits(boolean isRefusedFirst) {
+        start(Caps.DEFAULT, ServicePolicy.DEFAULT.withTimeout(Duration.ofSeconds(5)));
+        List<CompletableFuture<Integer>> attempts = List.of(new CompletableFuture<>(), new CompletableFuture<>());
+        process.serve(
+                NAME,
+                Shelf.class,
+                document -> document.length == 0 ? process.promise(attempts.get(runs++)) : Promise.of(2));
+        Shelf lane = lane(Shelf.class);
+        Promise<Integer> debit = lane.put(new byte[0]);
+        Promise<Integer> deposit = lane.put(new byte[1]);
+        world.runUntil(() -> runs == 2);
+        if (!isRefusedFirst) {
+            attempts.getFirst().complete(1);
+            world.run(Duration.ofSeconds(1));
+        }
+        attempts.getLast().completeExceptionally(new Refusal("no funds"));
+        world.run(Duration.ofSeconds(20));
+        assertThat(debit.failure().map(Failure::certainty)).contains(Failure.Certainty.UNKNOWN);
+        assertThat(deposit.isSettled()).isEqualTo(!isRefusedFirst);
+
+        attempts.getFirst().complete(1);
+
+        assertThat(client.await(deposit)).isEqualTo(2);
+    }
+
     @Test
     void answersThatDoNotFitTogetherAreSentApart() {
         start(Caps.DEFAULT.forHeap(64 << 20, 2), ServicePolicy.DEFAULT);
