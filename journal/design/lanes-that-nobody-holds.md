@@ -67,7 +67,7 @@ The kernel reads the lane from the request, so clients of 0.6.0 are covered too.
 
 ## The random runs
 
-`LaneAskingTraffic` has two vats get their lane in seven ways, and a named client ask anew for each call, with no waiting and no keeping. The service fills, moves and is paused under bursts. It runs in every random run that has lanes, and on its own in `LaneAskingRunsTest`.
+`LaneAskingTraffic` has two vats get their lane in seven ways, and a named client ask anew for each call, with no waiting and no keeping. The service fills, moves and is paused under bursts. It runs in every random run that has lanes and no loss or backup, and on its own in `LaneAskingRunsTest`.
 
 | Removed | Seeds of 60 that failed for it |
 |---|---|

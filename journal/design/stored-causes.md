@@ -88,7 +88,7 @@ With ten kernels on quiet simulated machines, that took a node from 0.91 cores t
 
 With every rule, `vatline sim ahead` made 176,000 runs with no violation, and 44% of them had a void. Those were 85,000 of df3c1ee8 from seed 67000001, and then, with [the quicker start](starting-over.md),
 53,000 from seed 67200001 and 38,000 from seed 67600001. So did 300 runs of `sim --abandon --spread` from seed 67400001.
-Of 300 runs of `sim --gathered` from seed 67500001, two seeds failed. In one the harness began an upgrade that needs version 6. In 67500252 a lane's calls ran out of order, also with this rule removed.
+Of 300 runs of `sim --gathered` from seed 67500001, two seeds failed. In one the harness began an upgrade that needs version 6. In 67500252 a lane's calls ran out of order, also with this rule removed. That was before [services' objects ceased to be slowed](lanes.md#the-third-attempt-kin), and the seed passes in release 0.6.0.
 
 ## Second reading
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -51,7 +52,7 @@ final class LaneTraffic {
     private final Narrow bystander;
     private final SimulatedClient process;
     private final List<LaneHolder> vats;
-    private final LaneAskingTraffic asking;
+    private final Optional<LaneAskingTraffic> asking;
     private final List<Narrow> held = new ArrayList<>();
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private int round;
@@ -88,7 +89,12 @@ final class LaneTraffic {
         });
         vats.forEach(vat -> director.await(vat.beginRound(sources(), vats.getFirst())));
         world.await(beginRound());
-        asking = new LaneAskingTraffic(world, setting.seed(), director, options);
+        // Its ledger can judge neither a loss nor a restored copy.
+        boolean keepsAll = !Excuses.of(setting).areAny()
+                && Collections.disjoint(setting.chores(), List.of(Chore.BACK_UP, Chore.ARCHIVE));
+        asking = keepsAll
+                ? Optional.of(new LaneAskingTraffic(world, setting.seed(), director, options))
+                : Optional.empty();
     }
 
     void start() {
@@ -97,7 +103,7 @@ final class LaneTraffic {
             awaitRaise();
         } else {
             actSoon(MOST_ACTS);
-            asking.start();
+            asking.ifPresent(LaneAskingTraffic::start);
         }
     }
 
@@ -115,7 +121,7 @@ final class LaneTraffic {
             vats.forEach(vat -> unfinished.add(director.future(vat.beginRound(oldAndNew(), anyOf(vats)))));
             var _ = beginRound(oldAndNew());
             actSoon(MOST_ACTS);
-            asking.start();
+            asking.ifPresent(LaneAskingTraffic::start);
         });
     }
 
@@ -147,7 +153,7 @@ final class LaneTraffic {
                 () -> unanswered == 0 && unfinished.stream().allMatch(CompletableFuture::isDone), PATIENCE)) {
             throw world.failure("a request in a narrow lane has no answer");
         }
-        asking.finish();
+        asking.ifPresent(LaneAskingTraffic::finish);
         vats.forEach(vat -> awaitRefusals(world, vat::refusals, ledger));
         // An earlier process's calls are ahead of this one, and may still fill the backlog.
         for (int tries = 0; tries < 100 && (tries == 0 || !ledger.hasRun(CLIENT, round)); tries++) {
