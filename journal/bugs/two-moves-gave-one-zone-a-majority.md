@@ -18,4 +18,4 @@ The same could happen with one move. While a third voter was away, a newcomer go
 
 **Cost.** A group whose third voter is away stays at two voters, where a move within a zone used to give it a third. That move could not end before, either.
 
-**Test.** `ZonesDuringMovesTest`.
+**Tests.** `ZonesDuringMovesTest`, and `DrainsInTwoZonesTest` for whole clusters. Without the fix it fails for three replicas, for six and for the map.

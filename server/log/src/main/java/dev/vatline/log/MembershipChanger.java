@@ -66,7 +66,6 @@ final class MembershipChanger {
     private @Nullable FollowerProgress successor;
     private boolean hasAskedSuccessor;
     private long handOverNanos;
-    private long newestMapVersion;
 
     MembershipChanger(
             int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader, Leading leading) {
@@ -284,15 +283,9 @@ final class MembershipChanger {
         return follower.steadyTicks() > 0 && follower.readiness().syncMillis() < HUNG_DISK_MILLIS;
     }
 
-    /**
-     * A leader with an old map would undo a move that has ended, and bring back a member that is about to delete its
-     * copy. Of any majority, one has heard of the map that the last move followed.
-     */
+    /** A leader with an old map would undo a move that has ended, and bring back a member that is about to delete its copy. */
     private boolean isMapCurrent() {
-        for (FollowerProgress follower : leader.followers()) {
-            newestMapVersion = Math.max(newestMapVersion, follower.readiness().mapVersion());
-        }
-        return desired.mapVersion() >= newestMapVersion;
+        return desired.mapVersion() >= leader.newestMapVersion();
     }
 
     /**
@@ -453,7 +446,7 @@ final class MembershipChanger {
                 || voters.equals(members.voters())
                 || desired.spanRegions(voters)
                 || !desired.spanRegions(desired.members())
-                || (desired.mayCommitInOneRegion() && peers.isRegionHeard(leaver.member()));
+                || (desired.mayCommitInOneRegion(leader.newestMapVersion()) && peers.isRegionHeard(leaver.member()));
     }
 
     private void handOver(Optional<FollowerProgress> candidate) {

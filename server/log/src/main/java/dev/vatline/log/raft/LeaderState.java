@@ -43,6 +43,7 @@ public final class LeaderState {
     private long doubtedIndex;
 
     private long neededAfter;
+    private long newestMapVersion;
     private int lastEpoch;
     private boolean hasEnded;
 
@@ -83,6 +84,14 @@ public final class LeaderState {
             }
         }
         return null;
+    }
+
+    /** Of the maps that followers have heard of in this term. Of any majority, one has heard of the map that the last move followed. */
+    public long newestMapVersion() {
+        for (FollowerProgress follower : followers) {
+            newestMapVersion = Math.max(newestMapVersion, follower.readiness().mapVersion());
+        }
+        return newestMapVersion;
     }
 
     /** Names replicas that are sent the log even while they are not members. */

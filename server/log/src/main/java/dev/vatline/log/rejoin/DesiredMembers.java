@@ -28,6 +28,7 @@ public final class DesiredMembers {
     private boolean hasBegun;
     private boolean majorityMayFound;
     private boolean mayCommitInOneRegion;
+    private boolean mayBeLostWithRegion;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -131,9 +132,24 @@ public final class DesiredMembers {
         return false;
     }
 
-    /** Whether that is allowed, and one region is meant to have most of the members. */
+    /** Whether a majority in one region may commit, by this node's map. */
     public boolean mayCommitInOneRegion() {
-        return mayCommitInOneRegion && members.stream().anyMatch(member -> 2 * membersBeside(member) > members.size());
+        return mayBeLostWithRegion
+                || (mayCommitInOneRegion
+                        && members.stream().anyMatch(member -> 2 * membersBeside(member) > members.size()));
+    }
+
+    /** The same for a leader whose followers have heard of this map. One that it lacks may have promised a second region. */
+    public boolean mayCommitInOneRegion(long newestMapVersion) {
+        return mayCommitInOneRegion() && !(mayBeLostWithRegion && mapVersion < newestMapVersion);
+    }
+
+    /**
+     * States that the map promises the group no second region. Any majority may then commit, once no follower elsewhere has kept
+     * up for a second.
+     */
+    public void setMayBeLostWithRegion(boolean may) {
+        mayBeLostWithRegion = may;
     }
 
     /**
