@@ -17,6 +17,7 @@ import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.ClusterMap;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -82,6 +84,8 @@ public final class AbandonCommand implements Callable<Integer> {
     @Mixin
     private Operator operator = new Operator();
 
+    private final Set<String> shownNotes = new HashSet<>();
+
     @Override
     public Integer call() {
         ClusterMetadata metadata = operator.metadata();
@@ -103,6 +107,8 @@ public final class AbandonCommand implements Callable<Integer> {
         }
         if (!lost.isEmpty()) {
             System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
+        } else {
+            System.out.println("If an earlier run stopped, `vatline audit-log` has what it found, as `abandon note`.");
         }
         print(salvage());
         if (forgetsKeys) {
@@ -150,7 +156,7 @@ public final class AbandonCommand implements Callable<Integer> {
         try {
             return new Salvage(
                             operator.client(),
-                            new Tools(operator.cluster.operatorOptions()),
+                            new Tools(operator.cluster.operatorOptions(), this::show),
                             new SecureRandom().nextLong())
                     .run(renews);
         } catch (BackupException | Failure e) {
@@ -164,11 +170,17 @@ public final class AbandonCommand implements Callable<Integer> {
         }
     }
 
-    private static void print(Salvage.Report report) {
+    private void show(String note) {
+        if (shownNotes.add(note)) {
+            System.out.println("Note: " + Labels.printable(note) + ".");
+        }
+    }
+
+    private void print(Salvage.Report report) {
         System.out.printf(
                 "Nothing waits for the abandoned kernels now. Promises that were broken: %d.%n",
                 report.brokenPromises());
-        report.notes().stream().distinct().forEach(note -> System.out.println("Note: " + Labels.printable(note) + "."));
+        report.notes().forEach(this::show);
         if (report.strandedReferences() > 0) {
             System.out.printf(
                     "Stranded references: %d. Calls on them would follow something that was lost, so they are rejected until"
@@ -183,16 +195,19 @@ public final class AbandonCommand implements Callable<Integer> {
         }
     }
 
-    private record Tools(ClientOptions options) implements Salvage.Tools {
+    private record Tools(ClientOptions options, Consumer<String> show) implements Salvage.Tools {
         @Override
         public AdminReply await(CompletableFuture<AdminReply> reply) {
             return reply.join();
         }
 
+        /** The notes are shown at once. The command may stop before its end, and another run would find no cause for them. */
         @Override
         public List<String> relist(List<Integer> heirs) {
             try (Client client = Client.connect(options.inRegion(null))) {
-                return client.await(client.frontDesk().relist(heirs));
+                List<String> notes = client.await(client.frontDesk().relist(heirs));
+                notes.forEach(show);
+                return notes;
             }
         }
 

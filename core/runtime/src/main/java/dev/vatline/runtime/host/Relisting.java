@@ -101,7 +101,8 @@ record Relisting(
                 parts.add(self.relistProgram(program.key(), heir));
             }
             if (heir >= 0 && installedTrials.containsKey(program.key())) {
-                parts.add(Promise.of(
+                parts.add(noted(
+                        program.key(),
                         List.of("an upgrade of only some vats of " + program.key() + " has ended: repeat it")));
             }
         }
@@ -145,11 +146,11 @@ record Relisting(
     /** At the heir, which has the reach of the first kernel to tell it of the program. A lost change may have got to only some. */
     @Override
     public Promise<List<String>> inheritProgram(String name, int kernel, Installation theirs, byte[] jar) {
-        List<String> notes = registry.inherit(name, kernel, theirs, jar);
+        Promise<List<String>> notes = noted(name, registry.inherit(name, kernel, theirs, jar));
         List<String> reach =
                 Objects.requireNonNull(registry.programs().get(name)).reach();
         if (theirs.reach().equals(reach)) {
-            return Promise.of(notes);
+            return notes;
         }
         Promise<Void> aligned = hosts.at(kernel)
                 .install(
@@ -163,10 +164,8 @@ record Relisting(
                         theirs.records());
         String note =
                 "a change to the reach of %s was under way, and it now reaches %s: repeat it".formatted(name, reach);
-        return join(List.of(
-                Promise.of(notes),
-                Promise.of(List.of(note)),
-                hosts.after(aligned).changesEnded()));
+        return join(
+                List.of(notes, noted(name, List.of(note)), hosts.after(aligned).changesEnded()));
     }
 
     /** Frees the names of the vats that were lost. */
@@ -203,8 +202,10 @@ record Relisting(
                     .findFirst()
                     .orElseThrow();
             vats.put(other, listing);
-            return Promise.of(List.of("two vats were named %s, and one of them should have ended. One is now named %s"
-                    .formatted(name, other)));
+            return noted(
+                    name,
+                    List.of("two vats were named %s, and one of them should have ended. One is now named %s"
+                            .formatted(name, other)));
         }
         return Promise.of(List.of());
     }
@@ -217,6 +218,12 @@ record Relisting(
     @Override
     public Promise<List<String>> changesEnded() {
         return Promise.of(List.of());
+    }
+
+    /** The audit log keeps them too. The command may stop before it shows them, and another run would find no cause for them. */
+    private Promise<List<String>> noted(String subject, List<String> notes) {
+        notes.forEach(note -> hosts.at(hosts.ownKernel()).audit("", "abandon note", subject, note));
+        return Promise.of(notes);
     }
 
     private Promise<List<String>> thenEverywhere(
