@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 /** A host's continuations. */
 interface HostSteps
         extends Steps.OfReception,
+                Steps.OfAwaitedShards,
                 Steps.OfAuditLog,
                 Steps.OfShard,
                 Steps.OfHeldOrders,

@@ -82,6 +82,14 @@ record Hosts(
         return at(topology.kernelOfName(name));
     }
 
+    /** The same, or a promise for it while the name's shard is on its way to an heir. */
+    Host awaitShardOf(String name) {
+        int shard = shardNumber(name);
+        return topology.kernelOfShard(shard) == shard && !topology.isAbandoned(shard)
+                ? at(shard)
+                : ReceptionJob.awaited(new Parts(this)).hostOf(shard);
+    }
+
     /** The host that has a key's row. */
     Host shardOf(KeyedCalls.Key key) {
         return at(topology.kernelOfShard(key.shard(topology)));

@@ -48,7 +48,7 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
             } else if (keys.isNew(each.key)) {
                 keys.useKey(each.key);
                 Remote vat = vats.computeIfAbsent(
-                        post.vat(), name -> hosts.shardOf(name).find(name, Reach.UNLIMITED));
+                        post.vat(), name -> hosts.awaitShardOf(name).find(name, Reach.UNLIMITED));
                 results.add(keys.start(each.key, post.fingerprint(), vat, post.messages())
                         .result());
                 taken.add(new Taken(each.key, Optional.empty(), Optional.empty()));

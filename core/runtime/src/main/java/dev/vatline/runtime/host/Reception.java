@@ -80,14 +80,14 @@ record Reception(
         if (!mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
-        return hosts.shardOf(name);
+        return hosts.awaitShardOf(name);
     }
 
     @Override
     public Promise<Void> createService(String name, ServicePolicy policy, Optional<String> region) {
         require(Role.ADMINISTER, "create services");
         Refusals.checkName("service", name);
-        var added = hosts.shardOf(name).addService(ServiceProgram.order(name, policy, region, hosts.scope()));
+        var added = hosts.awaitShardOf(name).addService(ServiceProgram.order(name, policy, region, hosts.scope()));
         return audited("service create", name, policy.describe(), added, HostSteps::auditEnd);
     }
 
@@ -214,7 +214,7 @@ record Reception(
 
     private Service findService(String name) {
         Refusals.checkName("service", name);
-        return hosts.shardOf(name).findService(name);
+        return hosts.awaitShardOf(name).findService(name);
     }
 
     @Override
@@ -231,13 +231,13 @@ record Reception(
         countChange();
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
         Optional<Promise<Integer>> beside =
-                order.beside().map(neighbour -> hosts.shardOf(neighbour).locate(neighbour));
+                order.beside().map(neighbour -> hosts.awaitShardOf(neighbour).locate(neighbour));
         if ((hosts.grant() != null || !caller.isEmpty())
                 && order.program().isEmpty()
                 && !hosts.programs().hasClassPath()) {
-            return hosts.shardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
+            return hosts.awaitShardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
         }
-        return hosts.shardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
+        return hosts.awaitShardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
     }
 
     @Override
@@ -255,7 +255,8 @@ record Reception(
         require(Role.ADMINISTER, "end vats");
         Refusals.checkName("vat", name);
         countChange();
-        return audited("end", name, "", hosts.shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
+        return audited(
+                "end", name, "", hosts.awaitShardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
     }
 
     @Override
@@ -265,7 +266,7 @@ record Reception(
         String detail = move.kernel().map(kernel -> "to kernel " + kernel).orElse("")
                 + move.region().map(region -> "to " + Values.quote(region)).orElse("")
                 + (move.authority() == Move.Authority.FORCED ? ", forced" : "");
-        var moved = hosts.shardOf(move.name()).relocate(move, Reach.UNLIMITED);
+        var moved = hosts.awaitShardOf(move.name()).relocate(move, Reach.UNLIMITED);
         return audited("move", move.name(), detail, moved, HostSteps::auditMove);
     }
 
@@ -286,7 +287,7 @@ record Reception(
     @Override
     public Promise<Integer> claimSession(String name) {
         Refusals.checkName("session", name);
-        return hosts.shardOf(name).holdSession(holder(), name, hosts.ownKernel());
+        return hosts.awaitShardOf(name).holdSession(holder(), name, hosts.ownKernel());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Table;
 import java.util.List;
 
@@ -7,10 +8,12 @@ import java.util.List;
 record ReceptionJob(
         Table<String, Long> changesSent,
         Table<ShownReferences.Key, ShownReferences.Kept> shown,
-        Table<Long, Tickets.Unused> tickets) {
+        Table<Long, Tickets.Unused> tickets,
+        Table<Integer, Deferred<Host>> awaitedHeirs) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Reception.class, ReceptionJob::reception),
             new Parts.Maker<>(ShownReferences.class, ReceptionJob::references),
+            new Parts.Maker<>(AwaitedShards.class, ReceptionJob::awaited),
             new Parts.Maker<>(Tickets.class, ReceptionJob::unusedTickets));
 
     private static Reception reception(Parts parts) {
@@ -29,6 +32,10 @@ record ReceptionJob(
     static ShownReferences references(Parts parts) {
         ReceptionJob job = parts.of(ReceptionJob.class);
         return new ShownReferences(job.shown, parts.hosts);
+    }
+
+    static AwaitedShards awaited(Parts parts) {
+        return new AwaitedShards(parts.of(ReceptionJob.class).awaitedHeirs, parts.hosts);
     }
 
     private static Tickets unusedTickets(Parts parts) {

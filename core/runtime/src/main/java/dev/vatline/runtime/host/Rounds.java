@@ -140,7 +140,7 @@ record Rounds(
     private void send(Callee callee, @Nullable Packed call) {
         TurnScope scope = hosts.scope();
         Value message = call == null ? MigrationWalk.start(Names.host(hosts.ownKernel()), scope) : call.unpack(scope);
-        NameHandle root = References.exported(hosts.shardOf(callee.vat).find(callee.vat, Reach.UNLIMITED), scope);
+        NameHandle root = References.exported(hosts.awaitShardOf(callee.vat).find(callee.vat, Reach.UNLIMITED), scope);
         Promise<?> result = References.promise(scope.call(root, message), Scalar.ANY);
         stragglers.put(callee, new Straggler(callee.vat, Optional.empty()));
         hosts.after(result).roundAnswered(callee, result);

@@ -277,7 +277,8 @@ record Shard(
     /** A request that format 1 saved has not asked for its neighbour's kernel yet. */
     Remote buildBeside(Order order, Optional<Promise<Integer>> asked) {
         String neighbour = order.beside().orElseThrow();
-        Promise<Integer> kernel = asked.orElseGet(() -> hosts.shardOf(neighbour).locate(neighbour));
+        Promise<Integer> kernel =
+                asked.orElseGet(() -> hosts.awaitShardOf(neighbour).locate(neighbour));
         return new Neighbours(this).await(kernel, order);
     }
 

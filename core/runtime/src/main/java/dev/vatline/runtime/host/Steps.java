@@ -34,6 +34,13 @@ interface Steps {
         void rebalanced();
     }
 
+    /** From cluster version 7. */
+    interface OfAwaitedShards {
+        void lookForHeir(int shard);
+
+        void heirReached(int shard);
+    }
+
     interface OfAuditLog {
         Promise<ProgramInfo> auditProgram(AuditRetention.Key entry, Promise<ProgramInfo> result);
 
