@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -57,7 +58,9 @@ public final class Capture {
     private boolean isBare;
     private boolean withholds;
     private @Nullable Runnable resumeClients;
-    private @Nullable Consumer<AdminReply> waiting;
+
+    /** Those who have asked for the confirmation that is under way. A command that hears nothing for a while asks again. */
+    private @Nullable List<Consumer<AdminReply>> waiting;
 
     public Capture(Loop loop, CutKeeper cuts) {
         this.loop = loop;
@@ -255,18 +258,22 @@ public final class Capture {
     }
 
     private void confirm(int kernel, KernelDriver driver, Consumer<AdminReply> reply) {
-        if (!hasCut || waiting != null) {
+        if (!hasCut) {
             reply.accept(new AdminReply.Refused("it was asked to confirm out of turn"));
+            return;
+        }
+        if (waiting != null) {
+            waiting.add(reply);
             return;
         }
         KeptCut confirmed = view == null ? null : new KeptCut(backup, view);
         if (confirmed != null && isSearch) {
             var _ = confirmed.scanAs(kernel);
         }
-        waiting = reply;
+        waiting = new ArrayList<>(List.of(reply));
         resumeClients();
         driver.confirm(() -> {
-            if (reply.equals(waiting)) {
+            if (waiting != null && reply.equals(waiting.getFirst())) {
                 if (confirmed != null) {
                     cuts.keep(confirmed, true);
                 }
@@ -280,10 +287,10 @@ public final class Capture {
     }
 
     private void answer(AdminReply reply) {
-        Consumer<AdminReply> asker = waiting;
+        List<Consumer<AdminReply>> askers = waiting;
         waiting = null;
-        if (asker != null) {
-            asker.accept(reply);
+        if (askers != null) {
+            askers.forEach(asker -> asker.accept(reply));
         }
     }
 }

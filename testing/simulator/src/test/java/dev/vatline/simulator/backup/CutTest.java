@@ -19,6 +19,7 @@ import dev.vatline.node.backup.KernelFile;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.diagnosis.Probe.Waiter;
+import dev.vatline.platform.Address;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -204,6 +205,22 @@ class CutTest {
         assertThat(after).isNotDone();
         assertThat(ask.apply(Step.CONFIRM)).isInstanceOf(AdminReply.Done.class);
         assertThat(after).isDone();
+    }
+
+    @Test
+    void aConfirmationThatIsAskedForAgainWhileItIsUnderWayIsGivenToBoth() {
+        World world = World.plan().spreadReplicas().start();
+        Address leader = Host.addressOf(world.leaderOf(1).name());
+        AdminLine first = world.operator("east").open(leader);
+        AdminLine second = world.operator("east").open(leader);
+        world.await(first.ask(new AdminRequest.Copy(1, 7, Step.PREPARE))).expect(AdminReply.Done.class);
+        world.await(second.ask(new AdminRequest.Copy(1, 7, Step.CUT))).expect(AdminReply.Done.class);
+
+        var asked = first.ask(new AdminRequest.Copy(1, 7, Step.CONFIRM));
+        var askedAgain = second.ask(new AdminRequest.Copy(1, 7, Step.CONFIRM));
+
+        assertThat(world.await(asked)).isInstanceOf(AdminReply.Done.class);
+        assertThat(world.await(askedAgain)).isInstanceOf(AdminReply.Done.class);
     }
 
     @Test
