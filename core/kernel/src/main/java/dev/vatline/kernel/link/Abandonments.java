@@ -1,13 +1,20 @@
 package dev.vatline.kernel.link;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.EnumMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What this kernel knows of kernels that an operator has given up.
@@ -35,6 +42,9 @@ public final class Abandonments {
     private final Table<Boolean> stranded;
     private final Table<Unreported> unreported;
 
+    /** The same as {@code kernels}, by stage. Frames ask about all of them for ever after, and a region has hundreds. */
+    private final Map<Stage, NavigableSet<Integer>> byStage = new EnumMap<>(Stage.class);
+
     /** The kernels whose last repair the cluster's map records. Each leader is told again as it opens. */
     private final Set<Integer> repairedEverywhere = new HashSet<>();
 
@@ -45,6 +55,9 @@ public final class Abandonments {
                 Space.UNREPORTED,
                 (it, out) -> out.number(it.first).number(it.notice),
                 in -> new Unreported(in.number(), in.number()));
+        for (Key key : kernels.allKeys()) {
+            at(Objects.requireNonNull(kernels.peek(key.major(), 0))).add((int) key.major());
+        }
     }
 
     /** A detour may bring word of a stranded frame before this kernel has heard of any loss. */
@@ -57,7 +70,10 @@ public final class Abandonments {
     }
 
     public IntStream kernels() {
-        return kernels.allKeys().stream().mapToInt(key -> (int) key.major());
+        return byStage.values().stream()
+                .flatMap(Set::stream)
+                .mapToInt(Integer::intValue)
+                .sorted();
     }
 
     public boolean isAnyStranded() {
@@ -80,7 +96,7 @@ public final class Abandonments {
 
     /** Whether some kernel has been abandoned, and the others have yet to be repaired. */
     public boolean awaitsRepair() {
-        return kernels.size() > 0 && kernels().anyMatch(kernel -> !isRepaired(kernel));
+        return !at(Stage.WAITING).isEmpty();
     }
 
     /** Whether a survey may yet find repairs. Each names a kernel, so no vat may leave the one where it was seen. */
@@ -108,18 +124,27 @@ public final class Abandonments {
     }
 
     boolean isAnyRepaired() {
-        return kernels.size() > 0 && kernels().anyMatch(this::isRepaired);
+        return at(Stage.WAITING).size() < losses();
     }
 
     /** An abandoned kernel that may have relayed a call which is still under way. A stranded position may stand for that call. */
     public OptionalInt lostRelay() {
-        return kernels()
-                .filter(kernel -> kernels.peek(kernel, 0) != Stage.GIVEN_UP)
-                .findFirst();
+        return Stream.of(at(Stage.WAITING), at(Stage.RELAYS_LEFT))
+                .filter(some -> !some.isEmpty())
+                .mapToInt(NavigableSet::first)
+                .min();
     }
 
     void put(int kernel, Stage stage) {
-        kernels.put(kernel, 0, stage);
+        Stage before = kernels.put(kernel, 0, stage);
+        if (before != null) {
+            at(before).remove(kernel);
+        }
+        at(stage).add(kernel);
+    }
+
+    private NavigableSet<Integer> at(Stage stage) {
+        return byStage.computeIfAbsent(stage, _ -> new TreeSet<>());
     }
 
     /** Notes that frame {@code notice} tells a stranded frame's sender. */
