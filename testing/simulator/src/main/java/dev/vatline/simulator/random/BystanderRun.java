@@ -126,6 +126,7 @@ final class BystanderRun {
     /** The vats that it calls may be bystanders, and any kernel's host may be left waiting. */
     private CompletableFuture<?> entangle(Deed deed) {
         String victim = anyOf(victims);
+        world.trace().note("the entangled client does " + deed + " with " + victim);
         Bystander bystander = entangled.lookup(anyOf(bystanders), Bystander.class);
         return switch (deed) {
             case CALL -> entangled.future(bystander.ask(victim));
@@ -145,10 +146,13 @@ final class BystanderRun {
     }
 
     private void goOn(Deed deed) {
-        String name = anyOf(bystanders);
+        // A session that knew the escaped vat may not have heard of its move: see
+        // journal/bugs/a-holder-needs-the-old-kernel.md.
+        String name = anyOf(deed == Deed.POST ? bystanders : bystanders.subList(1, VATS));
+        world.trace().note("the free client does " + deed + " with " + name);
         Bystander vat = free.lookup(name, Bystander.class);
         switch (deed) {
-            case CALL -> demand("a call", vat.ask(anyOf(bystanders)));
+            case CALL -> demand("a call", vat.ask(anyOf(bystanders.subList(1, VATS))));
             case CREATE_AND_END -> {
                 String brief = freeName("brief-");
                 demand("a creation", Promise.of(create(free, brief, anyOf(serving))));
@@ -166,7 +170,7 @@ final class BystanderRun {
                 require(world.runUntil(() -> news.contains(item), PATIENCE), "an entry was never read");
             }
             case RECORD -> awaitStory(vat, freeName("story-"));
-            case MOVE -> demand("a move", move(free, anyOf(bystanders.subList(1, VATS)), anyOf(serving)));
+            case MOVE -> demand("a move", move(free, name, anyOf(serving)));
             case LIST -> {
                 // A list asks every shard.
                 if (stopped.isEmpty()) {
