@@ -80,6 +80,10 @@ final class EventLedger {
         received.computeIfAbsent(subscriber, _ -> new LinkedHashMap<>()).putIfAbsent(place, line);
     }
 
+    boolean hasReceived(String subscriber, String vat, long number) {
+        return received.getOrDefault(subscriber, Map.of()).containsKey(new Place(vat, number));
+    }
+
     List<String> keys() {
         return keys;
     }

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Keyed requests make vats emit, while those move, end and are upgraded, and while subscribers fail, crash, come late and go.
  * In a run that raises the cluster's version, the vats are from before the raise, and all this begins as soon as their upgrade is taken.
@@ -160,7 +161,7 @@ final class EventTraffic implements Traffic {
         scene.close(client);
     }
 
-    /** A subscriber must get each vat's remaining entries in order, and with no gap. */
+    /** A subscriber must get each vat's remaining entries in order. A repeat may be followed by a gap that it had before the restore. */
     @Override
     public void finishIn(Inspector restored) {
         List<String> gaps = new ArrayList<>();
@@ -168,7 +169,8 @@ final class EventTraffic implements Traffic {
             Map<String, Long> latest = new HashMap<>();
             var _ = restored.newClient().subscribe(subscriber, Line.class, events -> {
                 for (Event<Line> event : events) {
-                    if (event.number() > latest.getOrDefault(event.vat(), event.number()) + 1) {
+                    if (LongStream.range(latest.getOrDefault(event.vat(), event.number()) + 1, event.number())
+                            .anyMatch(number -> !ledger.hasReceived(subscriber, event.vat(), number))) {
                         gaps.add(event + " followed " + latest + " to " + subscriber);
                     }
                     latest.merge(event.vat(), event.number(), Math::max);

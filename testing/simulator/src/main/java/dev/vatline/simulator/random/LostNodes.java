@@ -46,7 +46,8 @@ final class LostNodes {
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
     private final @Nullable PromiseBreaker breaker;
-    private final List<Loss> lost;
+    private final List<String> regions;
+    private final int shelter;
     private final boolean goesOn;
     private final List<Event> repairedSpans = new ArrayList<>();
     private long firstAskedMillis = Long.MAX_VALUE;
@@ -54,7 +55,8 @@ final class LostNodes {
     private boolean mayKeepUnsureCalls;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
-    LostNodes(World world, Setting setting, Recorder recorder) {
+    LostNodes(World world, Setting setting, Recorder recorder, int shelter) {
+        this.shelter = shelter;
         this.world = world;
         this.setting = setting;
         bugs = recorder.bugs;
@@ -63,21 +65,30 @@ final class LostNodes {
         breaker = goesOn && setting.seed() % 3 == 0 ? new PromiseBreaker(world, recorder, setting.seed()) : null;
         tools = new SimulatedSalvage(world, SURVIVOR);
         List<String> others = dice.nextBoolean() ? List.of("west", "south") : List.of("south", "west");
-        lost = others.stream()
-                .limit(setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1)
-                .<Loss>map(region -> setting.losesPairs()
-                        ? new DoomedPair(world, region.equals("west") ? 1 : 2, dice, setting.restartsAfterALoss())
-                        : new DoomedRegion(world, region, dice, goesOn))
-                .toList();
+        regions = others.subList(0, setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1);
+    }
+
+    /** Replicas may have moved among the faults, so a pair that now has the shelter's is passed over. */
+    private Loss lossOf(String region) {
+        if (!setting.losesPairs()) {
+            return new DoomedRegion(world, region, dice, goesOn);
+        }
+        int rank = region.equals("west") ? 1 : 2;
+        boolean hasShelter = world.map().kernel(shelter).holders().stream()
+                .map(world.map()::nameOf)
+                .toList()
+                .containsAll(List.of("west-" + rank, "south-" + rank));
+        return new DoomedPair(world, hasShelter ? 3 - rank : rank, dice, setting.restartsAfterALoss());
     }
 
     /** Comes among the faults, and ends them. It runs {@code justBefore} before the first loss. */
     void play(Runnable justBefore) {
-        for (Loss loss : lost) {
+        for (String region : regions) {
             awaitSoundReplicas();
-            if (loss.equals(lost.getFirst())) {
+            if (region.equals(regions.getFirst())) {
                 justBefore.run();
             }
+            Loss loss = lossOf(region);
             abandon(loss);
             breakSome();
             if (goesOn && dice.nextInt(3) == 0) {

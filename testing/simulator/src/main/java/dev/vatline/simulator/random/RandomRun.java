@@ -236,7 +236,7 @@ public final class RandomRun {
     }
 
     private void loseNodes(World world, Operator operator, String mayHaveEnded) {
-        loss = new LostNodes(world, setting, recorder);
+        loss = new LostNodes(world, setting, recorder, operator.safeKernel);
         loss.play(operator::justBeforeTheLoss);
         survivors.add(Outsider.REGISTRAR);
         Map<String, Map<Integer, Long>> stays = new HashMap<>();
@@ -335,7 +335,7 @@ public final class RandomRun {
     private List<Violation> judge(World world, List<Outsider> clients, Step... premises) {
         if (setting.chores().contains(Chore.EMIT)) {
             skipWithoutStalls(world, EventTraffic.UNTIL_SWEPT);
-        } else if (setting.hasTraffic() && Excuses.of(setting).areAny()) {
+        } else if (setting.hasTraffic()) {
             // Clients that were lost, cut or killed keep their promises until their sessions expire.
             skipWithoutStalls(world, Duration.ofMillis(2 * Settings.DEFAULT.sessionMillis()));
         }

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.platform.wire.TokenKey;
 import dev.vatline.runtime.Grant;
@@ -30,6 +31,7 @@ final class SharingTraffic implements Traffic {
     private static final int BATCH_CALLS = 16;
     private static final int LATER_CALLS = 4;
     private static final int MOST_DEADLINE_MILLIS = 2_000;
+    private static final Duration LEAST_RATED = Duration.ofMillis(1_500);
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
     private record Order(int number, boolean hasDeadline, Promise<String> outcome) {}
@@ -170,12 +172,29 @@ final class SharingTraffic implements Traffic {
         List<Integer> sent = orders.stream().map(Order::number).toList();
         List<Integer> taken = rated.await(vats.getFirst().orders(), PATIENCE);
         require(taken.equals(sent), "a rate changed a holder's calls to " + taken);
-        long startNanos = world.nowNanos();
-        IntStream.range(0, 3 * RATE)
-                .mapToObj(_ -> vats.getFirst().orders())
-                .toList()
-                .forEach(answer -> rated.await(answer, PATIENCE));
-        require(world.nowNanos() - startNanos > Duration.ofMillis(1_500).toNanos(), "a holder passed its rate");
+        // Each node counts for itself, so a session whose kernel changes its leader gets a second burst.
+        long tookNanos;
+        int term;
+        do {
+            term = termOfRatedSession();
+            long startNanos = world.nowNanos();
+            IntStream.range(0, 3 * RATE)
+                    .mapToObj(_ -> vats.getFirst().orders())
+                    .toList()
+                    .forEach(answer -> rated.await(answer, PATIENCE));
+            tookNanos = world.nowNanos() - startNanos;
+        } while (tookNanos <= LEAST_RATED.toNanos() && term != termOfRatedSession());
+        require(tookNanos > LEAST_RATED.toNanos(), "a holder passed its rate");
+    }
+
+    private int termOfRatedSession() {
+        int kernel = rated.kernel();
+        return world.nodes().stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.group() == kernel && replica.isServing())
+                .mapToInt(ReplicaReport::term)
+                .max()
+                .orElse(0);
     }
 
     private void awaitOutcomes(boolean haveDeadlines, String expected) {
