@@ -16,7 +16,7 @@ Found by: a model that read the code.
 
 **Cost.** A request waits for another caller's backlog if that has a change of its name, and `getOrCreate` counts as one. The gateway's plain calls share a session, so their lookups do not wait. A waiting request writes one more row, or two.
 
-**Open.** A request from another kernel, or from a vat that has moved, has no such order. Nor has a `list`.
+**Open at the time,** and [since mostly fixed](a-payment-by-name-passed-the-creation.md). A request from another kernel, or from a vat that has moved, has no such order. Nor has a `list`.
 
 - The name's shard sees the same lookup whether a creation waits in a third kernel or none was sent. To tell those apart, each miss must ask every kernel, and so fail while any is cut off. Or every frame must carry what it follows, or a creator's other sends must wait a round trip. None was built.
 - Ordering remote requests by their arrival can deadlock: a vat that has moved home has a local request that waits for its own earlier, remote one.

@@ -10,7 +10,7 @@ public interface Directory {
     /** One named vat. Its program is empty if it runs from a test's class path, or waits to be adopted. */
     record Entry(String name, String program, String className, int kernel, String region) {}
 
-    /** Fails with {@code NoSuchVat} if the name is free. */
+    /** Fails with {@code NoSuchVat} if the name is free, once any creation of it that was sent earlier has had its turn. */
     <T extends Remote> T lookup(String name, Class<T> type);
 
     /**

@@ -76,6 +76,12 @@ public final class NamedRequests {
         followers = store.table(Space.FOLLOWING_REQUESTS, Follower::write, Follower::read);
     }
 
+    /** Whether a request that may change a name has yet to pass the gate. */
+    public boolean isChangeWaiting(String name) {
+        Waiting waiting = byName.size() == 0 ? null : byName.peek(keyOf(new NameUse(name, true)), 0);
+        return waiting != null && waiting.change != Position.NONE;
+    }
+
     /** Finds what a new request must follow. */
     void admit(Envelope request) {
         if (byName.size() == 0) {

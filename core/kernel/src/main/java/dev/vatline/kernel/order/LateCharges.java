@@ -67,8 +67,8 @@ final class LateCharges {
         credit(counted.of(counted.bytes() - keptBytes), false);
     }
 
-    /** What a call carries to its next stop. Within this kernel, its row stays. */
-    Context sendOn(Context context, Steps steps, int kernel) {
+    /** What a call carries to its next stop. Within this kernel, its row stays. Even an empty charge tells a host who has asked. */
+    Context sendOn(Context context, Steps steps, long target, int kernel) {
         Charge charge = context.charge();
         if (charge == null) {
             return context;
@@ -79,7 +79,7 @@ final class LateCharges {
             charge = close(charge);
             charge = steps.hasTickets() || charge.owedBytes() > 0 ? charge : charge.of(charge.bytes());
         }
-        boolean isEmpty = charge.bytes() == 0 && charge.tab() == Names.NONE;
+        boolean isEmpty = charge.bytes() == 0 && charge.tab() == Names.NONE && !Names.isHost(target);
         return new Context(
                 context.trace(),
                 context.grant(),

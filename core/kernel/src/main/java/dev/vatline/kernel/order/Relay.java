@@ -83,7 +83,7 @@ public record Relay(
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;
-        Context context = lateCharges.sendOn(draft.context, steps, draft.through.home);
+        Context context = lateCharges.sendOn(draft.context, steps, draft.through.name, draft.through.home);
         return envelope.fill(draft.wrapping.apply(
                 new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, context)));
     }

@@ -3,6 +3,7 @@ package dev.vatline.kernel.turn;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Sender;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
@@ -54,6 +55,16 @@ public interface Delivery {
     /** The client's request that the turn stems from, if that is known. */
     default @Nullable Requester requester() {
         return null;
+    }
+
+    /** For a host alone: what the call counts against, which names the vat or the session that has made the request. */
+    default @Nullable Charge charge() {
+        return null;
+    }
+
+    /** For a host alone: whether a request from its own kernel that may change a name waits at the gate. */
+    default boolean isChangeAtGate(String name) {
+        return false;
     }
 
     default @Nullable Sender sender() {

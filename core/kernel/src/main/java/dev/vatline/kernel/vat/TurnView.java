@@ -4,6 +4,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.base.RowFetcher.Read;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Sender;
 import dev.vatline.kernel.order.Actor;
@@ -361,6 +362,16 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     @Override
     public @Nullable CallId callId() {
         return context == null ? null : context.id();
+    }
+
+    @Override
+    public @Nullable Charge charge() {
+        return context == null ? null : context.charge();
+    }
+
+    @Override
+    public boolean isChangeAtGate(String name) {
+        return turns.protocol.namedRequests.isChangeWaiting(name);
     }
 
     @Override

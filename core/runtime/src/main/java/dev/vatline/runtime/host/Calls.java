@@ -69,6 +69,52 @@ interface Calls {
         Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
     }
 
+    /** At the name's shard, from cluster version 7. As in {@link OfShard}, but a request for a free name waits. */
+    interface OfMisses {
+        Remote findFor(String name, String lane, Reach reach, Optional<Asker> asker);
+
+        Promise<Integer> locateFor(String name, Optional<Asker> asker);
+
+        Promise<Void> unregisterFor(String name, Reach reach, Optional<Asker> asker);
+
+        Remote registerFor(
+                Order order,
+                boolean mayExist,
+                Reach reach,
+                Optional<Promise<Integer>> beside,
+                boolean isAdopted,
+                Optional<Asker> creator);
+
+        Promise<Void> addServiceFor(Order order, Optional<Asker> creator);
+    }
+
+    /** From cluster version 7. */
+    interface OfCreationSearch {
+        /** The findings are those of the name's whole batch. */
+        Promise<CreationSearch.Findings> gatherName(String name);
+    }
+
+    /** From cluster version 7. */
+    interface OfCreationsUnderWay {
+        /** At every kernel. Any other creation of these names that it has sent has reached its shard. */
+        Promise<CreationSearch.Findings> creationsAmong(List<String> names);
+
+        /** From the host itself. */
+        Promise<CreationSearch.Findings> creationsPastGate(List<String> names, List<String> atGate);
+
+        /** At a kernel that has a creation of the name under way. */
+        Promise<Void> whenPassedOn(String name);
+
+        /** At a shard, behind the caller's earlier requests. */
+        Promise<Void> confirmArrival();
+
+        /** From a moved vat, behind its creation. The result comes from the name's shard. */
+        Promise<Void> reachShard(String name);
+
+        /** From a moved vat, at the kernel that it is in. */
+        void expectCreation(String name, Promise<Void> arrival);
+    }
+
     /** At the name's shard, from cluster version 7. */
     interface OfHeldOrders {
         Promise<Void> holdOrder(Order order, int kernel);

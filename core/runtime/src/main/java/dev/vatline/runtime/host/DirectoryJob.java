@@ -38,7 +38,7 @@ record DirectoryJob(
         return new Neighbours(shard(parts));
     }
 
-    private static ServiceNames serviceNames(Parts parts) {
+    static ServiceNames serviceNames(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new ServiceNames(job.services, shard(parts));
     }

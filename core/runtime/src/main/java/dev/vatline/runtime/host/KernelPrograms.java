@@ -55,7 +55,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs, Surroundings {
     /** The hosts' methods that make no call of a program's, though a chain may go on from their results. */
-    private static final Set<String> LOOKUPS = Set.of("lookup", "lookupUnordered", "service", "find", "findHere");
+    private static final Set<String> LOOKUPS =
+            Set.of("lookup", "lookupUnordered", "service", "find", "findFor", "findHere");
 
     /** A program as this kernel has it, with those of its jars that have been needed, by digest. */
     private record Installed(
@@ -494,6 +495,10 @@ public final class KernelPrograms implements Programs, Surroundings {
     }
 
     private Directory directory(TurnScope scope) {
-        return new HostDirectory(scope, scope.delivery().birthKernel(), programOf(scope.delivery()));
+        return new HostDirectory(scope, scope.delivery().birthKernel(), programOf(scope.delivery()), name -> {
+            if (NameRequests.missesWait(topology)) {
+                CreationsUnderWay.noteSent(name, scope);
+            }
+        });
     }
 }

@@ -113,7 +113,7 @@ public record KeyedCalls(
     public Promise<Keyed> callVatUnlessKnown(Key key, String fingerprint, String vat, List<Packed> messages) {
         return unlessKnown(key, fingerprint, () -> {
             useKey(key);
-            return call(key, fingerprint, hosts.awaitShardOf(vat).find(vat, Reach.UNLIMITED), messages);
+            return call(key, fingerprint, NameRequests.findUnordered(vat, hosts), messages);
         });
     }
 

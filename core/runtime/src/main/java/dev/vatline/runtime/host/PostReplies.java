@@ -47,8 +47,7 @@ record PostReplies(KeyedCalls keys, Hosts hosts) implements Calls.OfPostReplies,
                 taken.add(new Taken(each.key, Optional.empty(), Optional.of(refusal)));
             } else if (keys.isNew(each.key)) {
                 keys.useKey(each.key);
-                Remote vat = vats.computeIfAbsent(
-                        post.vat(), name -> hosts.awaitShardOf(name).find(name, Reach.UNLIMITED));
+                Remote vat = vats.computeIfAbsent(post.vat(), name -> NameRequests.findUnordered(name, hosts));
                 results.add(keys.start(each.key, post.fingerprint(), vat, post.messages())
                         .result());
                 taken.add(new Taken(each.key, Optional.empty(), Optional.empty()));

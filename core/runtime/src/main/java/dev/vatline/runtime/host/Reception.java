@@ -59,12 +59,14 @@ record Reception(
 
     @Override
     public Remote lookup(String name, String caller) {
-        return shardToLookUp(name).find(name, reachOf(caller));
+        requireLookup(name);
+        return names().find(name, reachOf(caller));
     }
 
     @Override
     public Remote lookupUnordered(String name) {
-        return shardToLookUp(name).find(name, Reach.UNLIMITED);
+        requireLookup(name);
+        return NameRequests.findUnordered(name, hosts);
     }
 
     @Override
@@ -72,22 +74,22 @@ record Reception(
         if (lane == null || lane.length() > LONGEST_LANE_CHARS) {
             throw new Refusals.BadName("a lane's name has up to " + LONGEST_LANE_CHARS + " characters");
         }
-        return shardToLookUp(name).findLane(name, lane, reachOf(caller));
+        requireLookup(name);
+        return names().findLane(name, lane, reachOf(caller));
     }
 
-    private Host shardToLookUp(String name) {
+    private void requireLookup(String name) {
         Refusals.checkName("vat", name);
         if (!mayLookUp(name)) {
             throw new Refusals.NotAllowed("this token may not look up " + name);
         }
-        return hosts.awaitShardOf(name);
     }
 
     @Override
     public Promise<Void> createService(String name, ServicePolicy policy, Optional<String> region) {
         require(Role.ADMINISTER, "create services");
         Refusals.checkName("service", name);
-        var added = hosts.awaitShardOf(name).addService(ServiceProgram.order(name, policy, region, hosts.scope()));
+        var added = names().addService(ServiceProgram.order(name, policy, region, hosts.scope()));
         return audited("service create", name, policy.describe(), added, HostSteps::auditEnd);
     }
 
@@ -230,14 +232,11 @@ record Reception(
         }
         countChange();
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
-        Optional<Promise<Integer>> beside =
-                order.beside().map(neighbour -> hosts.awaitShardOf(neighbour).locate(neighbour));
-        if ((hosts.grant() != null || !caller.isEmpty())
+        Optional<Promise<Integer>> beside = order.beside().map(names()::locate);
+        boolean isAdopted = (hosts.grant() != null || !caller.isEmpty())
                 && order.program().isEmpty()
-                && !hosts.programs().hasClassPath()) {
-            return hosts.awaitShardOf(order.name()).registerAdopted(order, mayExist, reachOf(caller), beside);
-        }
-        return hosts.awaitShardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
+                && !hosts.programs().hasClassPath();
+        return names().register(order, mayExist, reachOf(caller), beside, isAdopted);
     }
 
     @Override
@@ -255,8 +254,7 @@ record Reception(
         require(Role.ADMINISTER, "end vats");
         Refusals.checkName("vat", name);
         countChange();
-        return audited(
-                "end", name, "", hosts.awaitShardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
+        return audited("end", name, "", names().unregister(name, reachOf(caller)), HostSteps::auditEnd);
     }
 
     @Override
@@ -565,6 +563,10 @@ record Reception(
         var parts =
                 hosts.askEveryShard(shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
         return hosts.after(parts).mergeEntries(parts, page);
+    }
+
+    private NameRequests names() {
+        return NameRequests.of(hosts);
     }
 
     private Reach reachOf(String caller) {

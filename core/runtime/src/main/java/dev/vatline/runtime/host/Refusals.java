@@ -12,11 +12,15 @@ final class Refusals {
 
     private Refusals() {}
 
+    static boolean isName(String name) {
+        return name != null
+                && !name.isEmpty()
+                && name.length() <= LONGEST_NAME_CHARS
+                && name.chars().noneMatch(character -> character == '*' || Character.isISOControl(character));
+    }
+
     static void checkName(String what, String name) {
-        if (name == null
-                || name.isEmpty()
-                || name.length() > LONGEST_NAME_CHARS
-                || name.chars().anyMatch(character -> character == '*' || Character.isISOControl(character))) {
+        if (!isName(name)) {
             throw new BadName("a " + what + "'s name has from 1 to " + LONGEST_NAME_CHARS
                     + " characters, and no * or control character");
         }
@@ -55,7 +59,15 @@ final class Refusals {
 
     static final class NoSuchVat extends Refusal {
         NoSuchVat(String name) {
-            super("no vat is named " + name);
+            this(name, "");
+        }
+
+        private NoSuchVat(String name, String doubt) {
+            super("no vat is named " + name + doubt);
+        }
+
+        static NoSuchVat unlessUnheard(String name) {
+            return new NoSuchVat(name, ", unless a kernel that does not answer has begun to create it");
         }
     }
 

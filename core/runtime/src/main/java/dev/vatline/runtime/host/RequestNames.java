@@ -21,7 +21,7 @@ final class RequestNames {
                 case "service" -> List.of(new NameUse(in.nextName(), false, in.nextName()));
                 case "lookup", "configureService", "describeService", "joinService" ->
                     List.of(new NameUse(in.nextName(), false));
-                case "end", "createService" -> List.of(new NameUse(in.nextName(), true));
+                case "end", "createService", "expectCreation" -> List.of(new NameUse(in.nextName(), true));
                 case "create" -> inRecord(in, true);
                 case "move" -> inRecord(in, false);
                 default -> List.of();

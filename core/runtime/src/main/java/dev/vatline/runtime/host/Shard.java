@@ -66,7 +66,7 @@ record Shard(
         }
     }
 
-    private static final int NOWHERE = -1;
+    static final int NOWHERE = -1;
 
     HeldOrders held() {
         return new HeldOrders(heldOrders, queuedEnds, this, hosts);
@@ -299,6 +299,15 @@ record Shard(
         }
     }
 
+    /** Whether a name has no vat, and no request in its queue that could give it one. */
+    boolean isFree(String name) {
+        if (vats.containsKey(name)) {
+            return false;
+        }
+        Remote last = queues.get(name);
+        return last == null || Promise.of(last).isSettled();
+    }
+
     boolean isBuilt(Remote root) {
         return !Names.isPromise(hosts.nameOf(root));
     }
@@ -320,7 +329,7 @@ record Shard(
     }
 
     /** Has later requests about a name wait for this result. */
-    private <R extends Remote> R queue(String name, R result) {
+    <R extends Remote> R queue(String name, R result) {
         queues.put(name, result);
         hosts.after(result).leftQueue(name);
         return result;

@@ -112,6 +112,43 @@ interface Steps {
         void notePlace(String name, Promise<Optional<Whereabouts.Place>> answer);
     }
 
+    interface OfMisses {
+        Remote awaitCreation(Misses.Miss miss, Promise<Boolean> searched, Promise<Optional<Misses.Creation>> creation);
+
+        Remote answerMiss(Misses.Miss miss, Promise<Boolean> searched, Promise<Optional<Misses.Creation>> creation);
+
+        Promise<Void> lineEnded();
+
+        void leftLine(String name);
+    }
+
+    interface OfCreationSearch {
+        Promise<Boolean> nameSearched(
+                String name, Promise<Optional<Misses.Creation>> creation, CreationSearch.Question question);
+
+        Promise<Boolean> searchAgain(String name, Promise<Optional<Misses.Creation>> creation);
+
+        Promise<CreationSearch.Findings> askKernels(long id);
+
+        Promise<CreationSearch.Findings> kernelsAsked(List<CreationSearch.Question> questions, boolean wereAllAsked);
+
+        void silenceEnded(int kernel);
+    }
+
+    interface OfCreationsUnderWay {
+        void creationArrived(String name);
+
+        Promise<CreationSearch.Findings> shardsReached(List<CreationSearch.Sighting> sightings, List<Remote> arrivals);
+
+        void arrivalConfirmed(int shard, long last);
+
+        Promise<Void> lookForCreation(String name);
+    }
+
+    interface OfPatience {
+        Promise<Void> outwait(List<Remote> promises, int seconds);
+    }
+
     interface OfNeighbours {
         Remote lookForNeighbour(Promise<Integer> kernel, Order order, Optional<Promise<Boolean>> isInRing);
     }

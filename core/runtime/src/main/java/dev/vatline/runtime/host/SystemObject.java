@@ -18,6 +18,7 @@ public final class SystemObject extends Durable<HostSteps> implements TurnRunner
             new Job(ReceptionJob.class, ReceptionJob.PARTS),
             new Job(KeysJob.class, KeysJob.PARTS),
             new Job(DirectoryJob.class, DirectoryJob.PARTS),
+            new Job(MissesJob.class, MissesJob.PARTS),
             new Job(SessionsJob.class, SessionsJob.PARTS),
             new Job(ProgramsJob.class, ProgramsJob.PARTS),
             new Job(RegistryJob.class, RegistryJob.PARTS),

@@ -2,6 +2,7 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Sender;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
@@ -145,6 +146,16 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public @Nullable CallId callId() {
         return kernel.callId();
+    }
+
+    @Override
+    public @Nullable Charge charge() {
+        return kernel.charge();
+    }
+
+    @Override
+    public boolean isChangeAtGate(String name) {
+        return read(() -> kernel.isChangeAtGate(name));
     }
 
     @Override

@@ -15,15 +15,23 @@ import dev.vatline.values.service.LaneName;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The directory as a vat or a client uses it: by calls on the host of its own kernel. */
 public final class HostDirectory implements Directory {
     private final Scope scope;
     private final FrontDesk desk;
     private final String ownProgram;
+    private final Consumer<String> afterCreation;
 
     /** {@code ownProgram} is the calling vat's deployed program, or empty. */
     public HostDirectory(Scope scope, int kernel, String ownProgram) {
+        this(scope, kernel, ownProgram, _ -> {});
+    }
+
+    /** {@code afterCreation} is given the name of each creation that has just been sent. */
+    public HostDirectory(Scope scope, int kernel, String ownProgram, Consumer<String> afterCreation) {
+        this.afterCreation = afterCreation;
         this.scope = scope;
         this.desk = References.proxy(scope.handle(Names.host(kernel)), FrontDesk.class);
         this.ownProgram = ownProgram;
@@ -90,7 +98,9 @@ public final class HostDirectory implements Directory {
                     Optional.ofNullable(placement instanceof Blueprint.Placement.InRegion in ? in.region() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.Beside beside ? beside.vat() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.OnKernel on ? on.kernel() : null));
-            return Promise.of(desk.create(order, mayExist, ownProgram)).as(type);
+            T root = Promise.of(desk.create(order, mayExist, ownProgram)).as(type);
+            afterCreation.accept(name);
+            return root;
         } finally {
             java.lang.ref.Reference.reachabilityFence(blueprint);
         }

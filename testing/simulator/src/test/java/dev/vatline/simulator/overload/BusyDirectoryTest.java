@@ -2,7 +2,6 @@ package dev.vatline.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
@@ -176,14 +175,10 @@ class BusyDirectoryTest {
     }
 
     @Test
-    void aLookupInAnotherKernelCanPassACreationThatHasNotBeenAnswered() {
+    void aLookupInAnotherKernelFollowsACreationThatHasNotBeenAnswered() {
         User bob = makeBob();
 
-        assertThatThrownBy(() -> client.await(flooder.announce(1000, bob)))
-                .isInstanceOfSatisfying(
-                        Failure.class, failure -> assertThat(failure.type()).isEqualTo("NoSuchVat"));
-        world.settle();
-        assertThatNoException().isThrownBy(() -> client.await(bob.call("new")));
+        assertThatNoException().isThrownBy(() -> client.await(flooder.announce(REQUESTS, bob)));
     }
 
     @Test
