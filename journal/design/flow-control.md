@@ -101,6 +101,8 @@ A client buffers the excess, and then blocks. Resolutions are never slowed.
 
 A producer that would rather not be slowed waits for `room(reference)`, which resolves under half of the soft limit.
 
+Senders that stay under the slowest pace are slowed [by their timers](../bugs/light-senders-were-never-slowed.md), once their link is crowded.
+
 ### One scheduler shares the processor and each link
 
 A **flow** is the work that one vat or session causes. Busy flows get equal shares, and small

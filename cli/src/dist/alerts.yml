@@ -51,6 +51,17 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A sender on {{ $labels.instance }} is {{ $labels.state }}. Run vatline vats --by backlog." }
+      - alert: VatlineCallsWaitOnLinks
+        # Every kernel that calls an overloaded one reports it, so they share one alert.
+        expr: max by (job) (vatline_link_wait_seconds) > 1 or max by (job) (vatline_link_crowded_seconds) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Calls wait between kernels. Run vatline status." }
+      - alert: VatlineSubscriberBehind
+        expr: max by (job, topic, subscriber) (vatline_topic_lag_seconds{subscriber!=""}) > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.subscriber }} is behind with the topic {{ $labels.topic }}. Run vatline topics." }
       - alert: VatlineUnansweredCalls
         expr: vatline_unanswered_call_age_seconds > 60
         labels: { severity: warning }

@@ -46,3 +46,23 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: critical }
             exp_annotations: { summary: "The disk of a is nearly full. Enlarge it, or add a node." }
+  # After five minutes, kernel 1's calls begin to wait, and the subscriber "books" stops. The topic "spare" never had one.
+  - interval: 1m
+    input_series:
+      - { series: 'vatline_link_wait_seconds{job="vatline", kernel="0"}', values: 0.4+0x20 }
+      - { series: 'vatline_link_wait_seconds{job="vatline", kernel="1"}', values: 0.4+0x5 2+0x15 }
+      - { series: 'vatline_topic_lag_seconds{job="vatline", topic="news", subscriber="books"}', values: 0+0x5 60+60x15 }
+      - { series: 'vatline_topic_lag_seconds{job="vatline", topic="spare"}', values: 600+60x20 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: VatlineCallsWaitOnLinks, exp_alerts: [] }
+      - { eval_time: 5m, alertname: VatlineSubscriberBehind, exp_alerts: [] }
+      - eval_time: 10m
+        alertname: VatlineCallsWaitOnLinks
+        exp_alerts:
+          - exp_labels: { job: vatline, severity: warning }
+            exp_annotations: { summary: Calls wait between kernels. Run vatline status. }
+      - eval_time: 10m
+        alertname: VatlineSubscriberBehind
+        exp_alerts:
+          - exp_labels: { job: vatline, topic: news, subscriber: books, severity: warning }
+            exp_annotations: { summary: books is behind with the topic news. Run vatline topics. }

@@ -147,6 +147,7 @@ final class MadeUpCluster {
                 kernel == 599 ? List.of(new Workload.Inbox(vat, 917)) : List.of(),
                 List.of(),
                 false,
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -331,7 +331,8 @@ final class KernelStateMachine implements Kernel {
                 hosting.meters.longestInboxes(limit),
                 hosting.unanswered(limit),
                 hosting.moving.isActive(),
-                Optional.of(hosting.topics.lags()).filter(lags -> !lags.isEmpty()));
+                Optional.of(hosting.topics.lags()).filter(lags -> !lags.isEmpty()),
+                protocol.links.longestWait());
     }
 
     @Override

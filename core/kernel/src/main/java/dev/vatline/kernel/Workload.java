@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param unanswered the few that most need attention
  * @param movesVats whether a vat is leaving or arriving, or has just left
  * @param lags of its topics' subscribers. It is absent if there are none, as from release 0.5.0.
+ * @param longestWait among its links. It is absent if no frame waits, as from release 0.6.0.
  */
 public record Workload(
         int kernel,
@@ -20,7 +21,20 @@ public record Workload(
         List<Inbox> inboxes,
         List<Unanswered> unanswered,
         boolean movesVats,
-        Optional<List<Lag>> lags) {
+        Optional<List<Lag>> lags,
+        Optional<LinkWait> longestWait) {
+    /**
+     * How far a link is behind.
+     *
+     * @param millis how long its oldest frame has waited, on the link or at the receiver's gate
+     * @param crowdedMillis how long it has been slowing its senders, which keeps that wait short
+     */
+    public record LinkWait(int receiver, long millis, long crowdedMillis) {
+        public long longerMillis() {
+            return Math.max(millis, crowdedMillis);
+        }
+    }
+
     /** What waits is mail that the vat has not read, steps that are ready to run, and calls for its parked or slowed objects. */
     public record Inbox(VatLoad load, long waiting) {
         private static final int FAR_SECONDS = 5;

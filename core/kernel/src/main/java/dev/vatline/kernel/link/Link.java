@@ -6,6 +6,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.flow.Pacer;
 import dev.vatline.kernel.flow.Window;
+import dev.vatline.kernel.frame.Call;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Link {
     /** The report on less than this waits longer for other traffic. */
     private static final int QUIET_BYTES = 8 << 10;
 
+    /** A wait, or a silence, that no calm link has. */
+    private static final long LONG_MILLIS = 1_000;
+
     final int peer;
     final Outbox outbox;
     private final Settings settings;
@@ -33,7 +37,9 @@ final class Link {
     private final Grants grants;
     private final Grants.Share share;
     private final Flight flight;
+    private final SlowedSenders slowed;
     private final Pacer pacer = new Pacer();
+    private final Ages ages = new Ages();
 
     /** Its key in the set of links that wait for a time. */
     long scheduledMillis = NEVER;
@@ -58,6 +64,12 @@ final class Link {
     private long silentSinceMillis = NEVER;
     private long packetMillis = Long.MIN_VALUE;
 
+    /** When the peer last came back, after a silence or with a new leader. */
+    private long resumedMillis;
+
+    private long crowdedSinceMillis;
+    private long crowdedUntilMillis = Long.MIN_VALUE;
+
     /** The peer's latest {@link Packet#gapMillis}. */
     private int gapMillis;
 
@@ -75,13 +87,14 @@ final class Link {
     /** Whether it has said that it waits for a grant, since it last sent a chunk. */
     private boolean hasAsked;
 
-    Link(int peer, Outbox outbox, Settings settings, Gate gate, Grants grants, Flight flight) {
+    Link(int peer, Outbox outbox, Settings settings, Gate gate, Grants grants, Flight flight, SlowedSenders slowed) {
         this.peer = peer;
         this.outbox = outbox;
         this.settings = settings;
         this.gate = gate;
         this.grants = grants;
         this.flight = flight;
+        this.slowed = slowed;
         share = grants.open(peer, () -> gate.parkedFrames(peer));
         windowBytes = grants.allowanceBytes();
     }
@@ -97,6 +110,21 @@ final class Link {
     /** How long frames have waited with no acknowledgment of any. */
     long stalledMillis(long nowMillis) {
         return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
+    }
+
+    /** The age of the oldest frame that is not known to have passed the peer's gate. */
+    long waitMillis(long nowMillis) {
+        return ages.millisOf(outbox.passed() + 1, nowMillis);
+    }
+
+    /** How long it has been {@linkplain #reviewCrowding crowded}, or zero. */
+    long crowdedMillis(long nowMillis) {
+        return nowMillis < crowdedUntilMillis ? Math.max(0, nowMillis - crowdedSinceMillis) : 0;
+    }
+
+    /** Whether a frame has yet to leave its queue, for a peer that answers. */
+    boolean isQueued(long queue, long sequence, long nowMillis) {
+        return isAnswering(nowMillis) && outbox.unsent.firstSequence(queue) <= sequence;
     }
 
     /** Whether it has more than it can move soon, and a peer that will come back for it. */
@@ -132,6 +160,7 @@ final class Link {
 
     /** Starts again with a peer that may have a new leader, and so has granted nothing. */
     void reroute(long nowMillis) {
+        resumedMillis = nowMillis;
         isSilent = false;
         probes = 0;
         probeMillis = NEVER;
@@ -145,6 +174,7 @@ final class Link {
         isSilent = false;
         gapMillis = packet.gapMillis();
         outbox.confirmFork(packet.passedStamp());
+        resumedMillis = isAnswering(nowMillis) ? resumedMillis : nowMillis;
         silentSinceMillis = NEVER;
         heard(packet.report(), nowMillis);
         stuck = packet.stuck() != null
@@ -172,7 +202,13 @@ final class Link {
 
     void seal(Encoder encoder, long nowMillis) {
         grants.expectAnswers(outbox.unsealedQuestions());
-        outbox.seal(encoder, flight.cost(), windowBytes, nowMillis);
+        boolean isCrowded = reviewCrowding(nowMillis);
+        outbox.seal(encoder, flight.cost(), windowBytes, nowMillis, (envelope, queue) -> {
+            if (isCrowded && slowsItsVat(envelope, queue)) {
+                slowed.add(envelope.flow(), this, queue, Position.sequence(envelope.position()), nowMillis);
+            }
+        });
+        ages.note(outbox.passed(), outbox.sealed(), nowMillis);
     }
 
     /** Puts out what is due. The outbox must have been sealed. */
@@ -213,6 +249,31 @@ final class Link {
         if (probeMillis == NEVER && outbox.passed() < outbox.sent()) {
             probeMillis = nowMillis + (settings.resendMillis() << Math.min(probes, MAX_DOUBLINGS));
         }
+    }
+
+    /**
+     * Returns whether it is crowded: a frame has waited long for a peer that was answering, and it has kept running out of room since.
+     * If that ended as soon as the queue was short, the timers that it had held would fill it far past any bound.
+     */
+    private boolean reviewCrowding(long nowMillis) {
+        if (isBlocked
+                && isAnswering(nowMillis)
+                && (nowMillis < crowdedUntilMillis
+                        || Math.min(ages.millisOf(outbox.acknowledged() + 1, nowMillis), nowMillis - resumedMillis)
+                                >= LONG_MILLIS)) {
+            crowdedSinceMillis = nowMillis < crowdedUntilMillis ? crowdedSinceMillis : nowMillis;
+            crowdedUntilMillis = nowMillis + LONG_MILLIS;
+        }
+        return nowMillis < crowdedUntilMillis;
+    }
+
+    /** A flow with a backlog in a queue of its own keeps nobody else waiting, and its window slows only the object that sends. */
+    private boolean slowsItsVat(Envelope envelope, long queue) {
+        return envelope.frame() instanceof Call && !(queue == envelope.flow() && outbox.unsent.hasBacklog(queue));
+    }
+
+    private boolean isAnswering(long nowMillis) {
+        return silentSinceMillis == NEVER || nowMillis - silentSinceMillis < LONG_MILLIS;
     }
 
     private void heard(Packet.Report report, long nowMillis) {

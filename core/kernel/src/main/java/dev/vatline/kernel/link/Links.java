@@ -6,6 +6,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.Workload.LinkWait;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Key;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ public final class Links {
     private final RunQueue agenda;
     private final Grants grants;
     private final Flight.Total flying = new Flight.Total();
+    private final SlowedSenders slowed = new SlowedSenders();
     private final ArrivedChunks arrivedChunks;
     private final Doubts doubts;
     private final Table<Outbox.Marks> marks;
@@ -404,6 +407,7 @@ public final class Links {
             }
         }
         doubts.seal();
+        slowed.forgetOld(nowMillis);
         touched.clear();
         nearestDueMillis = Long.MAX_VALUE;
         touchedDueMillis = Long.MAX_VALUE;
@@ -424,6 +428,11 @@ public final class Links {
             backlogged.removeIf(link -> !link.isBacklogged(nowMillis));
         }
         return !backlogged.isEmpty();
+    }
+
+    /** See {@link SlowedSenders#delayMillis}. */
+    public long timerDelayMillis(long vat) {
+        return slowed.delayMillis(vat, nowMillis);
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */
@@ -454,6 +463,14 @@ public final class Links {
                 .map(link -> link.peer)
                 .sorted()
                 .toList();
+    }
+
+    public Optional<LinkWait> longestWait() {
+        return links.values().stream()
+                .filter(link -> !isClosed(link.peer))
+                .map(link -> new LinkWait(link.peer, link.waitMillis(nowMillis), link.crowdedMillis(nowMillis)))
+                .filter(wait -> wait.longerMillis() > 0)
+                .max(Comparator.comparingLong(LinkWait::longerMillis).thenComparingInt(LinkWait::receiver));
     }
 
     public List<Integer> peersAwaitedInVain() {
@@ -505,7 +522,7 @@ public final class Links {
                     doubts,
                     new Skips(peer, store, doubts, skips, gate.oldSkips),
                     storedMarks(peer));
-            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
+            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying), slowed);
             links.put(peer, link);
         }
         return link;

@@ -10,6 +10,7 @@ import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
@@ -187,8 +188,8 @@ final class Outbox {
         return envelope;
     }
 
-    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue. */
-    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis) {
+    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue, and {@code queued} hears each frame's. */
+    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis, ObjLongConsumer<Envelope> queued) {
         if (unsealed.isEmpty()) {
             return;
         }
@@ -209,6 +210,7 @@ final class Outbox {
                 frames = 0;
             }
             queue = next;
+            queued.accept(envelope, queue);
             envelope.write(out);
             frames++;
         }

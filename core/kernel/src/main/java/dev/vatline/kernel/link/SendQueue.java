@@ -223,6 +223,12 @@ final class SendQueue {
         return !shared.runs.isEmpty();
     }
 
+    /** The frame that is next to leave a queue, or Long.MAX_VALUE. */
+    long firstSequence(long id) {
+        Queue queue = id == SHARED ? shared : own.get(id);
+        return queue == null || queue.runs.isEmpty() ? Long.MAX_VALUE : firstSequence(queue);
+    }
+
     /** The queue whose turn it is. There must be something to send. */
     long next() {
         while (turns != null) {

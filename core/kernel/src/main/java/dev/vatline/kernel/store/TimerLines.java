@@ -138,6 +138,13 @@ public final class TimerLines {
         return due;
     }
 
+    /** Acts on a line's alarm by setting it again. */
+    public void postpone(Alarms.Alarm alarm, long untilMillis) {
+        Line line = Objects.requireNonNull(lines.edit(alarm.vat(), 0));
+        line.alarmMillis = NO_ALARM;
+        setAlarm(alarm.vat(), line, untilMillis, alarm.detail() == IN_CROWD);
+    }
+
     public void resume(long vat) {
         Line line = lines.edit(vat, 0);
         if (line != null) {

@@ -21,7 +21,7 @@ public final class Timers {
     /** What {@code lastMillis} is for a vat whose timers may all fire. */
     public static final long ALL = Act.Await.NEVER;
 
-    /** And for one that does not run here yet. */
+    /** And for one that does not run here yet, or is slowed. */
     public static final long NONE = -1;
 
     private final Store store;
@@ -65,6 +65,11 @@ public final class Timers {
     /** As {@link #ring}, for the alarm of a line. */
     public void ringLine(Alarms.Alarm alarm, long lastMillis) {
         lines.ring(alarm, lastMillis).forEach(timer -> fire(alarm.vat(), timer.id()));
+    }
+
+    /** Has a line's alarm ring again later, and fires nothing. */
+    public void postponeLine(Alarms.Alarm alarm, long millis) {
+        lines.postpone(alarm, store.timeMillis() + millis);
     }
 
     /** Follows a vat's arrival, or the end of its held turn. All its timers may fire again. */

@@ -229,7 +229,7 @@ public final class Vats implements Mailboxes {
         return vat != null && !vat.isEnding;
     }
 
-    boolean isSession(long id) {
+    public boolean isSession(long id) {
         Vat vat = vats.peek(id, 0);
         return vat != null && vat.isSession;
     }

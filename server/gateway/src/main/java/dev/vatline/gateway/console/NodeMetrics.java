@@ -55,6 +55,7 @@ final class NodeMetrics {
         writeEarlyPackets(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeUnanswered(report.activity().kernels(), out);
+        writeLinkWaits(report.activity().kernels(), out);
         writeLags(report.activity().kernels(), out);
         writeBacklogs(report.backlogs(), mayName, out);
     }
@@ -202,11 +203,29 @@ final class NodeMetrics {
         named.forEach((ends, bytes) -> out.add(bytes, "source", ends.getFirst(), "to_kernel", ends.getLast()));
     }
 
+    private static void writeLinkWaits(List<Workload> kernels, Exposition out) {
+        out.gauge("vatline_link_wait_seconds", "How long a kernel's oldest message to another kernel has waited.");
+        eachWait(kernels, Workload.LinkWait::millis, out);
+        out.gauge(
+                "vatline_link_crowded_seconds", "How long a link to another kernel has been slowing a kernel's vats.");
+        eachWait(kernels, Workload.LinkWait::crowdedMillis, out);
+    }
+
+    private static void eachWait(List<Workload> kernels, ToLongFunction<Workload.LinkWait> millis, Exposition out) {
+        for (Workload kernel : kernels) {
+            long micros = 1000 * kernel.longestWait().stream().mapToLong(millis).sum();
+            out.addSeconds(micros, "kernel", kernel(kernel.kernel()));
+        }
+    }
+
     private static void writeLags(List<Workload> kernels, Exposition out) {
         out.gauge("vatline_topic_lag_entries", "Entries of a topic that a subscriber has not acknowledged.");
         eachLag(kernels, (lag, labels) -> out.add(lag.entries(), labels));
-        out.gauge("vatline_topic_lag_seconds", "The age of the oldest of those entries.");
+        out.gauge("vatline_topic_lag_seconds", "The age of the oldest of those entries, or NaN with no topic.");
         eachLag(kernels, (lag, labels) -> out.addSeconds(lag.ageMillis() * 1000, labels));
+        if (kernels.stream().allMatch(kernel -> kernel.lags().isEmpty())) {
+            out.addNoValue();
+        }
     }
 
     private static void eachLag(List<Workload> kernels, BiConsumer<Lag, String[]> action) {

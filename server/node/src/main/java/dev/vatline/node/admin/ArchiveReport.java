@@ -21,7 +21,7 @@ public record ArchiveReport(long cutMillis, long ageMillis) {
     }
 
     /** A node that was down knows only of an earlier cut, so the latest counts. */
-    static Optional<String> notice(AdminReply.Reports reports) {
+    static Optional<String> gap(AdminReply.Reports reports) {
         return reports.nodes().stream()
                 .flatMap(node -> node.archive().stream())
                 .min(Comparator.comparingLong(ArchiveReport::ageMillis))

@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Workload;
+import dev.vatline.kernel.Workload.LinkWait;
 import dev.vatline.kernel.turn.Lag;
 import dev.vatline.kernel.turn.Unanswered;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -162,7 +163,7 @@ public final class Health {
                 .count();
     }
 
-    /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
+    /** The work that is left for an operator, in words. Time does not mend it, and nodes may be stopped. */
     public List<String> waitingWork() {
         return waitingWork(
                 total(Census::parkedTurns),
@@ -198,10 +199,12 @@ public final class Health {
                     .formatted(total(Census::anomalies)));
         }
         unanswered(Unanswered::isStuck).forEach(work::add);
+        farLags(lag -> !lag.subscriber().isEmpty()).forEach(work::add);
+        ArchiveReport.gap(reports).ifPresent(work::add);
         return work;
     }
 
-    private Stream<String> farLags() {
+    private Stream<String> farLags(Predicate<Lag> isNews) {
         return reports.nodes().stream()
                 .flatMap(node -> node.activity().kernels().stream())
                 .flatMap(kernel -> kernel.lags().orElse(List.of()).stream())
@@ -209,7 +212,7 @@ public final class Health {
                         lag -> lag.topic() + " " + lag.subscriber(), lag -> lag, Lag::plus, TreeMap::new))
                 .values()
                 .stream()
-                .filter(Lag::isFar)
+                .filter(isNews.and(Lag::isFar))
                 .map(lag -> Labels.printable(
                         ("entries of the topic %s that %s: %d, the oldest for %d s%s. They count toward their vats' quotas, and those of"
                                         + " an ended vat hold up its kernel's retirement. See `vatline topics`")
@@ -318,7 +321,6 @@ public final class Health {
                         reports.pauses().stream()
                                 .map(vats -> "%1$s is paused, until `vatline resume '%1$s'`"
                                         .formatted(Labels.printable(vats))),
-                        ArchiveReport.notice(reports).stream(),
                         new UpgradeProgress(reports).notice().stream(),
                         new UpgradeProgress(reports).olderClients().stream(),
                         new ZoneWarnings(reports).notices().stream(),
@@ -326,7 +328,7 @@ public final class Health {
                         ofTime,
                         ofInboxes,
                         unanswered(Unanswered::isSlow),
-                        farLags())
+                        farLags(lag -> lag.subscriber().isEmpty()))
                 .flatMap(Function.identity())
                 .toList();
     }
@@ -512,6 +514,25 @@ public final class Health {
         if (!stalled.isEmpty()) {
             problems.add("calls have not got through for %d seconds or more: %s"
                     .formatted(NodeReport.StalledLink.SECONDS, someOf(stalled)));
+        } else if (isServing()) {
+            addLongWaits("calls wait long between kernels", LinkWait::millis, problems);
+            addLongWaits("vats are slowed, since they send more than gets through", LinkWait::crowdedMillis, problems);
+        }
+    }
+
+    /** Links that move, but too slowly. Very many can lead to one kernel, so the receivers are named. */
+    private void addLongWaits(String trouble, Function<LinkWait, Long> millis, List<String> problems) {
+        Map<Integer, Long> millisByReceiver = reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .flatMap(kernel -> kernel.longestWait().stream())
+                .filter(wait -> millis.apply(wait) >= NodeReport.StalledLink.SECONDS * 1000L)
+                .collect(Collectors.toMap(LinkWait::receiver, millis, Math::max, TreeMap::new));
+        List<String> waits = millisByReceiver.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                .map(wait -> "%d s for kernel %d".formatted(wait.getValue() / 1000, wait.getKey()))
+                .toList();
+        if (!waits.isEmpty()) {
+            problems.add("%s: %s. See `vatline vats --by cpu`".formatted(trouble, someOf(waits)));
         }
     }
 

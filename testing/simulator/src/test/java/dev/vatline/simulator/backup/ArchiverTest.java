@@ -351,24 +351,24 @@ class ArchiverTest {
 
     @Test
     void statusShowsAGapAfterRestartsUntilACutIsStoredOrTheArchiveIsForgotten() {
-        assertThat(notices()).noneMatch(notice -> notice.contains("archive"));
+        assertThat(waitingWork()).noneMatch(line -> line.contains("archive"));
         archive.setFailingShare(1);
         archive.follow(archiver, SECOND);
-        assertThat(notices()).anyMatch(notice -> notice.contains("no cut has been stored yet"));
+        assertThat(waitingWork()).anyMatch(line -> line.contains("no cut has been stored yet"));
         archive.setFailingShare(0);
         archive.follow(archiver, Duration.ofSeconds(2));
-        assertThat(notices()).noneMatch(notice -> notice.contains("archive"));
+        assertThat(waitingWork()).noneMatch(line -> line.contains("archive"));
 
         world.losePower();
         world.heal();
         world.skip(Duration.ofMinutes(6));
         world.settle();
-        assertThat(notices()).anyMatch(notice -> notice.matches("the archive has a gap: .* 6 minutes ago.*"));
+        assertThat(waitingWork()).anyMatch(line -> line.matches("the archive has a gap: .* 6 minutes ago.*"));
 
         for (SimulatedNode node : world.nodes()) {
             world.await(operator.open(Host.addressOf(node.name())).ask(new AdminRequest.Archived(Optional.empty())));
         }
-        assertThat(notices()).noneMatch(notice -> notice.contains("archive"));
+        assertThat(waitingWork()).noneMatch(line -> line.contains("archive"));
     }
 
     @ParameterizedTest
@@ -497,8 +497,8 @@ class ArchiverTest {
         return world.await(operator.ask(new AdminRequest.Status())).expect(AdminReply.Reports.class);
     }
 
-    private List<String> notices() {
-        return new Health(reports()).notices();
+    private List<String> waitingWork() {
+        return new Health(reports()).waitingWork();
     }
 
     private static Plan runningAhead() {

@@ -94,7 +94,7 @@ class TopicsTest {
 
         assertThat(quick).hasSize(6);
         assertThatThrownBy(() -> client.await(source.say("news", 1, 10_000))).hasMessageContaining("OverQuota");
-        assertThat(notices()).anyMatch(line -> line.contains("topic news that absent has not read: 6"));
+        assertThat(health().waitingWork()).anyMatch(line -> line.contains("topic news that absent has not read: 6"));
 
         client.await(client.frontDesk().changeSubscriber("news", "absent", false));
         client.await(source.say("news", 1, 10_000));
@@ -265,9 +265,12 @@ class TopicsTest {
     }
 
     private List<String> notices() {
+        return health().notices();
+    }
+
+    private Health health() {
         return new Health(world.await(world.operator("east").ask(new AdminRequest.Status()))
-                        .expect(AdminReply.Reports.class))
-                .notices();
+                .expect(AdminReply.Reports.class));
     }
 
     private boolean hasSource(int kernel) {

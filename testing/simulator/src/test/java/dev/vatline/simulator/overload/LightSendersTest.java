@@ -1,0 +1,97 @@
+package dev.vatline.simulator.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Operator;
+import dev.vatline.values.directory.Move;
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A crowd offers a kernel more than it can take, and each payer sends too little for its own window to slow it. */
+@Tag("long")
+class LightSendersTest {
+    private static final Duration SURGE = Duration.ofSeconds(16);
+
+    /** Without a bound, the surge leaves sixteen seconds of work on the link. */
+    private static final long MOST_FRAMES = 5L * Crowd.CAPACITY;
+
+    @Test
+    void theExcessStaysWithThePayersAndTheKernelKeepsItsRate() {
+        Crowd crowd = new Crowd(1);
+        int payments = crowd.offer(2, SURGE);
+        crowd.world.run(SURGE);
+
+        assertThat(crowd.world.census().unacknowledgedFrames()).isLessThan(MOST_FRAMES);
+        assertThat(crowd.turns).isGreaterThan(SURGE.toSeconds() * Crowd.CAPACITY * 9 / 10);
+        Operator operator = new Operator(crowd.world, "east");
+        assertThat(operator.health().problems())
+                .anyMatch(line -> line.matches("vats are slowed.* s for kernel 1\\..*"));
+        assertAllPaid(crowd, payments, SURGE.plusSeconds(2));
+        assertThat(operator.health().problems()).isEmpty();
+    }
+
+    @Test
+    void aVatThatDoesNotUseTheLinkKeepsItsTimes() {
+        Crowd crowd = new Crowd(1);
+        Sink near = crowd.works.sinkOn(0);
+        Crowd.Payer neighbour = crowd.payerOn(0, "neighbour");
+        crowd.offer(2, SURGE);
+        crowd.world.run(Duration.ofSeconds(4));
+
+        neighbour.start(near, crowd.world.now(), Duration.ofMillis(10), 200);
+        crowd.world.run(Duration.ofMillis(2_100));
+
+        assertThat(crowd.works.client.await(near.taken())).isEqualTo(200);
+    }
+
+    @Test
+    void noTimerWaitsForAKernelThatIsDown() {
+        Crowd crowd = new Crowd(1);
+        World world = crowd.world;
+        int payments = crowd.offer(2, Duration.ofSeconds(5));
+        world.run(Duration.ofSeconds(3));
+
+        world.leaderOf(1).crash();
+        world.run(Duration.ofSeconds(3));
+
+        assertThat(crowd.payerTurns).isGreaterThanOrEqualTo((long) Crowd.PAYERS * (payments + 1));
+    }
+
+    @Test
+    void slowedPayersGoOnAfterAMoveAndUnderANewLeader() {
+        Crowd crowd = new Crowd(3);
+        int payments = crowd.offer(2, Duration.ofSeconds(6));
+        crowd.world.run(Duration.ofSeconds(4));
+
+        var _ = crowd.works.client.frontDesk().move(Move.to("payer/7", 2, Move.Authority.FORCED));
+        crowd.world.run(Duration.ofSeconds(1));
+        crowd.world.leaderOf(0).crash();
+
+        assertAllPaid(crowd, payments, Duration.ofSeconds(15));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the timers of the vats that send on a link are slowed",
+            withExceptions = AssertionError.class)
+    void theExcessStaysWithPayersThatPayThroughAgents() {
+        Crowd crowd = new Crowd(1);
+        crowd.addAgents();
+        crowd.offer(2, SURGE);
+        crowd.world.run(SURGE);
+
+        assertThat(crowd.world.census().unacknowledgedFrames()).isLessThan(MOST_FRAMES);
+    }
+
+    /** An account refuses a payment that is out of order, and a refusal undoes its count. */
+    private static void assertAllPaid(Crowd crowd, int payments, Duration time) {
+        crowd.world.run(time);
+        assertThat(crowd.turns).isGreaterThanOrEqualTo((long) Crowd.PAYERS * payments);
+        for (Sink account : crowd.accounts) {
+            assertThat(crowd.works.client.await(account.taken())).isEqualTo(payments);
+        }
+    }
+}
