@@ -12,6 +12,10 @@ receipt, and a chain's later messages have no target yet. Stories unwrapped noth
 **Fix.** `LaneMessages` knows the wrappers by their names, which no Java method can have, and both readers use it. A call on a receipt is
 known by its name and its packed argument. All of this happens in the reader, so old backups and old stories are mended too.
 
+**What failed.** The first rule for receipts took any `offer` or `accept` that had a record with `bytes` and `references`, on any target. An
+independent test hid a program's own `offer(70, invoice)` by it, and its `accept` failed the export. The rule now holds only on a promise, for
+the queue's own number of arguments, and if those bytes are a message. `ExportTest.aProgramsOwnCall*` shows it.
+
 **Not chosen.** Following which promises are receipts would need the calls that made them, and those have often been answered.
 
 **Left.** A call of over 16 KiB with a deadline is still shown under the wrapper's name in a story, since only its start is kept. An export

@@ -16,9 +16,12 @@ parsed the story's JSON into doubles. A key was whatever `toString` gave.
 | File by kernel and serial number | It must wait for a raise, since a repeated entry would get two places. Old stories would stay wrong. |
 | Sort when reading | Chosen. An entry's id has its kernel's serial number, so each kernel's turns are put in their true order, and kernels are merged by depth. |
 
+The first merge compared only each kernel's next turn. An independent test showed `book` before the `approve` that called it, in 12 of 30
+stories whose second mark was behind a deeper turn. A turn now waits while another kernel has one of the depth before it (`TurnOrderTest`).
+
 The node now sends the console its values as text, and a key is the content of an `Optional`.
 
-**Left.** Turns of different kernels still go by those kernels' clocks. The console orders only its one page.
+**Left.** Turns of different kernels still go by those kernels' clocks, and within a millisecond by their depths, which cannot tell every cause. The console orders only its one page.
 
 A story still ends at "went on" if no program's turn decides the promise: after `NoSuchVat`, a service's answer, `break` or a resolver
 outside the story. These designs were considered, and none was built:

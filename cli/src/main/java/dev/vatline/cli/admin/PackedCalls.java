@@ -44,13 +44,13 @@ final class PackedCalls implements CutReader.Listener {
         }
         String className = classesInServices.get(target);
         if (className == null) {
-            return inCallOnAnything(message);
+            return Names.isPromise(target) ? inCallOnAPromise(message) : LaneMessages.asWritten(message);
         }
         return ServiceContents.isLane(className) ? LaneMessages.asWritten(message) : ServiceContents.callersIn(message);
     }
 
-    /** The same, if nothing is known of the target. It may be the promise of a lane or of a service's queue. */
-    static List<Value> inCallOnAnything(Value message) {
+    /** The same, for a promise, which may be that of a lane or of a service's queue. */
+    static List<Value> inCallOnAPromise(Value message) {
         return ServiceContents.isForAQueue(message)
                 ? ServiceContents.callersIn(message)
                 : LaneMessages.asWritten(message);

@@ -159,7 +159,7 @@ final class SqliteExport implements CutReader.Listener {
                 .forEach(message -> insertMessage(table, Names.show(call.target()), message, firstLabel));
         chain.stream()
                 .skip(1)
-                .flatMap(message -> PackedCalls.inCallOnAnything(message).stream())
+                .flatMap(message -> PackedCalls.inCallOnAPromise(message).stream())
                 .forEach(message -> insertMessage(table, null, message, laterLabel));
     }
 

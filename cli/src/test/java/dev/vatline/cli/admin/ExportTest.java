@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deadline;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -24,6 +25,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -381,6 +383,31 @@ class ExportTest {
                         .replace('"', '\''))
                 .isEqualTo(
                         "{'$data':{'$reference':'x'}} {'$data':{'@form':'x'}} {'$data':{'$data':'x'}} {'plain':'x'}");
+    }
+
+    record Invoice(byte[] bytes, List<String> references) {}
+
+    interface Trader extends Remote {
+        void offer(long cents, Invoice invoice);
+
+        void accept(long cents, Invoice invoice);
+    }
+
+    @Test
+    void aProgramsOwnCallIsListedThoughItLooksLikeOneToAServicesQueue() throws Exception {
+        World world = World.plan().nodesPerRegion(1).replicas(1).start();
+        Client client = world.client("east");
+        Deferred<Trader> later = client.newPromise();
+        var invoice = new Invoice("<Invoice/>".getBytes(StandardCharsets.UTF_8), List.of("PO-17"));
+        later.promise().as(Trader.class).offer(70, invoice);
+        later.promise().as(Trader.class).accept(30, invoice);
+        world.settle();
+        Path file = folder.resolve("cut.db");
+
+        export(backUp(world, "backup"), file);
+
+        assertThat(ask(file, "SELECT sum(arguments ->> 0) FROM calls WHERE method IN ('offer', 'accept')"))
+                .isEqualTo("100");
     }
 
     @ParameterizedTest

@@ -6,16 +6,16 @@ import dev.vatline.base.Names;
 import dev.vatline.wire.TopicEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Puts a story's turns in order. In one millisecond, each kernel's come as they ran, and between kernels the shallower comes first. */
+/** Puts a story's turns in order. In one millisecond, each kernel's come as they ran, and between kernels a likely cause comes first. */
 final class TurnOrder {
     private static final Comparator<Deque<TopicEntry>> BY_NEXT = Comparator.comparing(
             Deque::getFirst, Comparator.comparingInt(TurnOrder::depthOf).thenComparingInt(TurnOrder::kernelOf));
@@ -39,15 +39,31 @@ final class TurnOrder {
         Map<Integer, Deque<TopicEntry>> byKernel = together.stream()
                 .sorted(comparingLong(entry -> entry.id().name()))
                 .collect(Collectors.groupingBy(TurnOrder::kernelOf, Collectors.toCollection(ArrayDeque::new)));
-        PriorityQueue<Deque<TopicEntry>> kernels = new PriorityQueue<>(BY_NEXT);
-        kernels.addAll(byKernel.values());
+        List<Deque<TopicEntry>> kernels = new ArrayList<>(byKernel.values());
+        Comparator<Deque<TopicEntry>> soonest = Comparator.<Deque<TopicEntry>, Boolean>comparing(
+                        turns -> mayAwaitItsCause(turns, kernels))
+                .thenComparing(turns -> !continues(turns.getFirst(), into))
+                .thenComparing(BY_NEXT);
         while (!kernels.isEmpty()) {
-            Deque<TopicEntry> turns = kernels.remove();
-            into.add(turns.removeFirst());
-            if (!turns.isEmpty()) {
-                kernels.add(turns);
-            }
+            into.add(Collections.min(kernels, soonest).removeFirst());
+            kernels.removeIf(Deque::isEmpty);
         }
+    }
+
+    /** Whether another kernel has yet to give a turn that could have led to this one's next. */
+    private static boolean mayAwaitItsCause(Deque<TopicEntry> turns, List<Deque<TopicEntry>> kernels) {
+        TopicEntry next = turns.getFirst();
+        return kernels.stream()
+                .filter(other -> kernelOf(other.getFirst()) != kernelOf(next))
+                .flatMap(Deque::stream)
+                .anyMatch(turn -> depthOf(turn) == depthOf(next) - 1);
+    }
+
+    /** Whether a turn could follow from the last one given, within their kernel. */
+    private static boolean continues(TopicEntry next, List<TopicEntry> given) {
+        return !given.isEmpty()
+                && kernelOf(given.getLast()) == kernelOf(next)
+                && depthOf(given.getLast()) == depthOf(next) - 1;
     }
 
     /** The kernel that ran a turn has named its entry, by the next of its serial numbers. */
