@@ -35,6 +35,7 @@ import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.topic.Story;
 import dev.vatline.values.topic.Story.Ending;
 import dev.vatline.values.topic.Story.Turn;
+import dev.vatline.wire.TopicEntry;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -259,6 +260,10 @@ class HistoryTest {
             pages.add(page);
             rest = page.rest();
         } while (rest.isPresent());
+        assertThat(pages.stream()
+                        .flatMap(page -> page.entries().list().stream())
+                        .map(TopicEntry::timeMillis))
+                .isSorted();
         return Story.turnsOf(pages);
     }
 
