@@ -108,6 +108,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Head starts](design/head-starts.md) | Keeping one slow machine from delaying every hop out of its region, and what still stands in the way |
 | [Starting over](design/starting-over.md) | Taking back undecided batches without applying the log again |
 | [Previewing references](design/previewing-references.md) | Showing a reference before its commit, and why a keyed result must wait |
+| [Bulk copies on narrow links](design/bulk-copies.md) | Pacing snapshots and catching up by what the receiver takes |
 
 ### Nodes and the network
 
@@ -162,6 +163,8 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Many sleepers](design/clocks-of-many-sleepers.md) | Which clocks must confirm the time, and what cannot be told apart |
 | [A region whose clocks are all wrong](design/clocks-of-a-region.md) | Signs of sleep, and when another region confirms the time |
 | [Confirming the time for input](design/confirming-input.md) | Why clients' packets wait for the time, and not each batch or vat |
+| [The time of a cut](design/archive-time.md) | Naming, ordering and ageing cuts with no single machine's clock |
+| [Cluster version 7](design/version-seven.md) | Which forms wait for the raise, and why |
 
 ### Programs and clients
 
@@ -216,6 +219,9 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [What migrations must prove](design/what-migrations-must-prove.md) | Making up for a constructor on every path |
 | [Untyped records](design/untyped-records.md) | Migrating what travels or rests without its type |
 | [Comparing requests](design/comparing-requests.md) | When a repeat of a key is the same request, another, or unknown |
+| [Lanes that nobody holds](design/lanes-that-nobody-holds.md) | Keeping a lane's order and its break, and the designs that were rejected |
+| [A request by name follows the creation that was sent before it](design/names-and-order.md) | Why only a request for a free name waits, and for what |
+| [Six rules for upgrades, pauses and rounds](design/rules-of-changes.md) | Six rules for upgrades, pauses and rounds, and where each is enforced |
 
 ### Checking
 
@@ -232,6 +238,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Benchmarks](design/benchmarks.md) | What they measure, and what they first got wrong |
 | [The layout](design/layout.md) | Grouped modules, names, a node's class path and the quick tests |
 | [The manual's shape](design/manual.md) | Six parts, with rare cases in reference tables, and why the manual grew |
+| [Crossing the features in the random runs](design/crossed-runs.md) | Every feature beside losses, restores, cuts and raises, and checking that bystanders go on |
 
 ## Measurements
 

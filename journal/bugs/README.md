@@ -8,31 +8,31 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | Mechanism | Pages |
 |---|---|
 | [Order, promises and cycles](#order-promises-and-cycles) | 37 |
-| [Flow control and fairness](#flow-control-and-fairness) | 16 |
+| [Flow control and fairness](#flow-control-and-fairness) | 17 |
 | [Bounded steps and memory](#bounded-steps-and-memory) | 33 |
-| [Quotas and full disks](#quotas-and-full-disks) | 14 |
-| [The log, elections and disks](#the-log-elections-and-disks) | 22 |
+| [Quotas and full disks](#quotas-and-full-disks) | 15 |
+| [The log, elections and disks](#the-log-elections-and-disks) | 25 |
 | [Old and empty folders, and founding](#old-and-empty-folders-and-founding) | 28 |
-| [Overrides](#overrides) | 14 |
-| [The map, placement and drains](#the-map-placement-and-drains) | 22 |
+| [Overrides](#overrides) | 16 |
+| [The map, placement and drains](#the-map-placement-and-drains) | 24 |
 | [Links between nodes](#links-between-nodes) | 7 |
-| [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 23 |
-| [Abandoning kernels](#abandoning-kernels) | 46 |
+| [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 24 |
+| [Abandoning kernels](#abandoning-kernels) | 50 |
 | [Clocks and timers](#clocks-and-timers) | 14 |
 | [Rows and saved values](#rows-and-saved-values) | 23 |
 | [Isolation of programs](#isolation-of-programs) | 12 |
-| [Parked turns and unseen failures](#parked-turns-and-unseen-failures) | 24 |
-| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 52 |
-| [Idempotency keys and `once`](#idempotency-keys-and-once) | 41 |
-| [Sessions and the Java client](#sessions-and-the-java-client) | 27 |
-| [Services, lanes and workers](#services-lanes-and-workers) | 31 |
-| [The web port and JavaScript](#the-web-port-and-javascript) | 23 |
-| [The directory](#the-directory) | 3 |
-| [Backups, exports and feeds](#backups-exports-and-feeds) | 23 |
-| [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 29 |
+| [Parked turns and unseen failures](#parked-turns-and-unseen-failures) | 26 |
+| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 63 |
+| [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
+| [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
+| [Services, lanes and workers](#services-lanes-and-workers) | 40 |
+| [The web port and JavaScript](#the-web-port-and-javascript) | 24 |
+| [The directory](#the-directory) | 4 |
+| [Backups, exports and feeds](#backups-exports-and-feeds) | 33 |
+| [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 30 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
-| [Monitoring and diagnosis](#monitoring-and-diagnosis) | 8 |
-| [The tests themselves](#the-tests-themselves) | 9 |
+| [Monitoring and diagnosis](#monitoring-and-diagnosis) | 9 |
+| [The tests themselves](#the-tests-themselves) | 10 |
 
 ## Order, promises and cycles
 
@@ -87,6 +87,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [After a long outage, a cluster that carried its load never caught up](no-recovery-after-a-long-outage.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](backlog-of-a-vat-that-left.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
+- [Light senders were never slowed](light-senders-were-never-slowed.md)
 - [Near the hard cap, a call that sent nothing waited for minutes](whole-vat-paused-near-the-cap.md)
 - [One vat's flood held up others in three shared queues](floods-in-shared-queues.md)
 - [Producers that also wait for another promise are cut](room-that-was-used-later.md)
@@ -140,6 +141,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A quota went by a sample of rows, and left keys out](quota-went-by-a-sample.md)
 - [A vat filled its followers' smaller disks](a-vat-filled-its-followers-disks.md)
 - [A vat's own stream outran its quota](a-stream-outran-its-quota.md)
+- [After a move, a half-full vat was over its quota](quota-refused-by-an-estimate.md)
 - [An upgraded node had no room to save its map](upgraded-map-had-no-spare.md)
 - [Compaction filled disks that were not nearly full](compaction-filled-disks.md)
 - [Logs kept what nobody needed](logs-kept-what-nobody-needed.md)
@@ -156,6 +158,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A new cluster asked for an override when its only joined founder was damaged](damaged-founder-looked-old.md)
 - [A new kernel, or a replica's move, waited for a dead node for ever](changes-waited-for-a-dead-node.md)
 - [A pause of a few seconds and then one lost machine stopped a kernel](pause-cost-a-vote.md)
+- [A refill over a narrow link never ended, and stopped other kernels' calls](a-refill-over-a-narrow-link-never-ended.md)
 - [A snapshot sends a voter back to the gate](snapshot-sent-a-voter-to-the-gate.md)
 - [A stalled checkpoint stopped a kernel](stalled-checkpoint-stopped-a-kernel.md)
 - [A stalled disk let a new kernel start while its absent founder had a vote](slow-founder-opened-the-window.md)
@@ -164,12 +167,14 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Damage beside an empty disk asked for an override, though nothing could be lost](damage-beside-an-empty-disk.md)
 - [Followers took their own network's delay for their leader's silence](flooded-followers-deposed-their-leader.md)
 - [One failed sync destroyed a lone replica](failed-manifest-sync.md)
+- [One hung disk filled the two sound ones](a-hung-disk-filled-the-sound-ones.md)
 - [One old disk lost commits while a kernel's members changed](gate-holes-during-moves.md)
 - [One replaced disk held up a move of all of a kernel's replicas](one-new-folder-held-up-a-whole-move.md)
 - [RocksDB could be closed under a live iterator](cursor-outlived-rocksdb.md)
 - [The last commits were lost with a damaged replica, though its log had them](damaged-replica-kept-the-last-commits.md)
 - [Two intact replicas of three can need an override](second-failure-needs-an-operator.md)
 - [Two processes under one node's name both voted, and commits were lost](two-processes-under-one-name.md)
+- [With six replicas, a cut between two neighbours stalled calls again and again](a-cut-between-neighbours-stalled-calls-again-and-again.md)
 
 ## Old and empty folders, and founding
 
@@ -204,23 +209,28 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Overrides
 
+- [`override` stopped at the first refusal, and said "done" before it knew](override-could-not-be-repeated.md)
+- [`status` said healthy while calls waited for one that an override had given up](status-hid-a-wait-for-a-skipped-call.md)
 - [A call that was made after an override was dropped as a repeat](calls-after-an-override-were-dropped.md)
 - [A kernel stays down after an override gives up a commit that a peer saw](a-contradicted-kernel-stays-down.md)
 - [A kernel that an override had resumed stopped again](an-override-was-forgotten.md)
 - [A node that returned after an override undid the map's later changes](returning-node-undid-the-map.md)
+- [A returning node deleted what could be the only copy of confirmed calls](a-returning-node-deleted-the-only-copy.md)
 - [A turn counted twice after an override of the map](map-lost-the-aborted-batches.md)
 - [An override answered "done", and the kernel stayed down](override-did-not-resume.md)
 - [An override split a kernel in two if the cut was recent](a-recent-cut-split-a-kernel.md)
+- [An override undid the confirmed calls of a neighbour that had only lost power](an-override-undid-a-neighbours-answers.md)
 - [An override was refused because the survivor missed one question](override-refused-for-one-missed-question.md)
 - [An override went ahead though the missing node could be reached](override-ignored-who-reached-a-node.md)
 - [Ids came again after an override](ids-repeated-after-an-override.md)
 - [In a restored cluster, a kernel that lost its disks could not be overridden](override-in-a-restored-cluster.md)
 - [One override split a kernel in two](override-split-a-kernel.md)
-- [`override` stopped at the first refusal, and said "done" before it knew](override-could-not-be-repeated.md)
-- [`status` said healthy while calls waited for one that an override had given up](status-hid-a-wait-for-a-skipped-call.md)
 
 ## The map, placement and drains
 
+- [`nodes replace` made a drain that `drain` refuses](replace-took-a-member.md)
+- [`placement region` never ended after a region was lost, and could stop a kernel](gathering-after-a-lost-region.md)
+- [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 - [A change of `--reach` whose shard was lost left kernels with different reach](reach-of-a-lost-shard.md)
 - [A change whose program's shard was lost stayed half made](staged-jar-of-a-lost-shard.md)
 - [A move of two replicas had no way back from another region](two-replicas-had-no-way-back.md)
@@ -230,6 +240,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [After an outage, one cut link froze the map](cut-link-froze-the-map.md)
 - [An interrupted `nodes drain` never retired its surplus kernels](interrupted-drain-retired-nothing.md)
 - [An overtaken move could not go back, or to a region that it was leaving](overtaken-moves.md)
+- [During `placement spread`, one dead node stopped a kernel that had two sound replicas](a-half-spread-kernel-stopped-with-one-node.md)
 - [During an upgrade, one cut link froze the map](cut-link-froze-a-mixed-map.md)
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
 - [In two regions, the map could lose confirmed changes, and waited after a cut](map-in-two-regions-waits-after-a-cut.md)
@@ -237,12 +248,10 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
 - [The map went on without the raise of the cluster's version](map-lost-its-raise.md)
 - [The only node of a second region could not be replaced](second-region-node-not-replaced.md)
+- [Two moves at once gave one zone a kernel's majority](two-moves-gave-one-zone-a-majority.md)
 - [Under `spread`, a kernel that was kept stayed in its heir's region](kept-kernel-stayed-abroad.md)
 - [Under `spread`, a region could never be drained](spread-region-never-drained.md)
 - [With two regions, a copy that was not saved confirmed a change of the map](unsaved-copy-confirmed-a-change.md)
-- [`nodes replace` made a drain that `drain` refuses](replace-took-a-member.md)
-- [`placement region` never ended after a region was lost, and could stop a kernel](gathering-after-a-lost-region.md)
-- [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 
 ## Links between nodes
 
@@ -256,6 +265,8 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Moving vats and retiring kernels
 
+- [`break` on a move left a vat that nobody could end](break-reached-the-directory.md)
+- [`vats move` gave up on a move that was going well](long-handover-looked-stuck.md)
 - [A kernel was retired into a dead heir, and could then only be abandoned](heir-was-dead.md)
 - [A listed failure stays behind when its vat moves, and is lost with that kernel](failure-stays-behind-a-move.md)
 - [A move between kernels whose times differ upset timers](move-between-different-times.md)
@@ -271,17 +282,24 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A timer that rang in a retiring kernel crashed its heir](timer-withdrawn-twice-after-a-merge.md)
 - [A vat that moved twice during one command was not listed](vat-that-moved-twice-was-not-listed.md)
 - [A vat went back to the old version when it moved](move-undid-upgrade.md)
+- [An idle holder can need a kernel that its vat has left](a-holder-needs-the-old-kernel.md)
 - [Moving a vat with a million waits for room ended its source](a-move-read-every-wait-for-room.md)
 - [Moving a vat with many overdue timers ended every leader of its target](moves-of-many-overdue-timers.md)
 - [Retried failures ran out of order after a move](retries-out-of-order-after-move.md)
 - [Single steps of a move or a merge ended leader after leader](long-steps-of-moves-and-merges.md)
 - [Some moves neither ended nor failed](moves-that-never-ended.md)
 - [While a vat moved, `failures`, `parked` and `vats` left it out](moving-vat-was-not-listed.md)
-- [`break` on a move left a vat that nobody could end](break-reached-the-directory.md)
-- [`vats move` gave up on a move that was going well](long-handover-looked-stuck.md)
 
 ## Abandoning kernels
 
+- [`abandon` broke survivors' promises for a vat that had left the lost kernel](a-vat-that-had-left-lost-its-answers.md)
+- [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
+- [`abandon` discarded an answer that a survivor still had](abandon-discarded-the-only-answer.md)
+- [`abandon` ended a survivor that had many calls at its gate](abandon-read-the-whole-gate.md)
+- [`abandon` ended a worker of a surviving service](abandon-ended-a-joining-worker.md)
+- [`abandon` failed for ever if the loss caught a surviving kernel's merge](abandon-during-a-merge.md)
+- [`abandon` kept all its repairs in the heap](repairs-filled-the-heap.md)
+- [`abandon` stopped with "another backup is under way", though none was](abandon-met-its-own-survey.md)
 - [A call overtook earlier ones on a promise that `abandon` had broken](promise-broken-for-one-holder.md)
 - [A call overtook one that an abandoned kernel had relayed](a-call-overtakes-one-that-an-abandoned-kernel-relayed.md)
 - [A dead region kept sessions elsewhere from being resumed](dead-shard-stopped-a-session.md)
@@ -304,12 +322,15 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A vat that a lost kernel had made could never move again](a-vat-of-a-lost-kernel-could-not-move.md)
 - [After `abandon`, a cycle of promises could stay in the tables for good](stranded-watch-left-a-cycle.md)
 - [After `abandon`, a drain waited for a kernel that could not be retired](drain-chose-a-kernel-that-cannot-retire.md)
+- [After `abandon`, a frame could read a row for every abandoned kernel](each-frame-read-every-abandoned-kernel.md)
 - [After `abandon`, a saved call vanished and nobody was told](abandon-dropped-the-operators-watch.md)
 - [After `abandon`, an upgrade could be checked against nothing](upgrade-checked-against-nothing.md)
 - [After a second `abandon`, frames went round two kernels for ever](frames-circled-after-a-second-loss.md)
 - [After any `abandon`, long loops failed with `PathTooLong` for good](long-paths-after-a-loss.md)
+- [An `abandon` that was run again ended a trial in silence](a-repeated-abandon-lost-its-notes.md)
 - [An effect outlived its cause when a kernel that ran ahead was abandoned](effect-outlived-its-cause.md)
 - [An upgrade that failed at `abandon` still ran](change-of-program-at-abandon.md)
+- [Calls waited for ever behind one that an override had given up](calls-waited-for-a-skipped-position.md)
 - [Diagnosis asked abandoned kernels, and cycles were then never collected](diagnosis-asked-abandoned-kernels.md)
 - [Four things that still depended on an abandoned kernel](left-in-a-lost-kernel.md)
 - [Frames under way filled the heap of `abandon`](waiting-frames-filled-the-commands-heap.md)
@@ -320,14 +341,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Under `spread`, a lost region could not be given up](lost-region-never-retired.md)
 - [Under `spread`, a region that was lost during a move within it could not be given up](region-lost-during-a-move.md)
 - [Vats moved while `abandon` repaired](moves-during-repairs.md)
-- [`abandon` broke survivors' promises for a vat that had left the lost kernel](a-vat-that-had-left-lost-its-answers.md)
-- [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
-- [`abandon` discarded an answer that a survivor still had](abandon-discarded-the-only-answer.md)
-- [`abandon` ended a survivor that had many calls at its gate](abandon-read-the-whole-gate.md)
-- [`abandon` ended a worker of a surviving service](abandon-ended-a-joining-worker.md)
-- [`abandon` failed for ever if the loss caught a surviving kernel's merge](abandon-during-a-merge.md)
-- [`abandon` kept all its repairs in the heap](repairs-filled-the-heap.md)
-- [`abandon` stopped with "another backup is under way", though none was](abandon-met-its-own-survey.md)
+- [While `abandon` ran, calls by name to surviving vats failed as `Abandoned`](calls-by-name-during-abandon.md)
 
 ## Clocks and timers
 
@@ -389,6 +403,9 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Parked turns and unseen failures
 
+- [`failures --retry` gave a client the same call under another id](retry-changed-a-call-id.md)
+- [`failures --vat` left out the failures that a vat had returned](vat-filter-missed-returned-failures.md)
+- [A batch that was never answered hid its failures](unanswered-batch-hid-its-failures.md)
 - [A caller's promise of the wrong type parked an object for everyone](wrong-type-parks-an-object.md)
 - [A client's one-way call could be refused without a trace](refused-one-way-call-unlisted.md)
 - [A dismissal or retry that had been done was reported as not done](repeated-decision-counted-nothing.md)
@@ -407,21 +424,22 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Failures were listed nowhere after a WebSocket had closed](closed-socket-hid-failures.md)
 - [Giving up a retry lost or reordered the calls behind it](call-overtook-after-a-retry-was-given-up.md)
 - [Many ignored calls that failed were counted as one](ignored-failures-counted-once.md)
+- [Moves and upgrades ran parked turns again for nothing](parked-turns-ran-again-for-nothing.md)
 - [Returning a failure as a reference undid the turn](failed-promise-as-a-reference.md)
 - [Some results of another version were still misjudged](results-that-stay-misjudged.md)
 - [The retry of a keyed POST to a missing vat was listed as a failure that nobody had seen](retried-post-listed-a-missing-vat.md)
 - [Two kills parked a sound call, and its retry parked it again](an-accusation-outlived-its-turn.md)
-- [`failures --retry` gave a client the same call under another id](retry-changed-a-call-id.md)
-- [`failures --vat` left out the failures that a vat had returned](vat-filter-missed-returned-failures.md)
 
 ## Upgrades and rollbacks of programs
 
+- [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
 - [A constructor that only checks was taken for one that copies](checking-constructor-was-taken-to-copy.md)
 - [A constructor's loop over constants excused an empty table](constant-loop-excused-an-empty-table.md)
 - [A constructor's statements ran on old objects, out of order](constructor-statements-ran.md)
 - [A field or a table that was renamed on the class path started afresh](class-path-renames.md)
 - [A field that a release removed and added again did not count as late](field-that-came-back.md)
 - [A held result could not be read once its record gained a component](held-result-failed-after-an-added-component.md)
+- [A held turn took effect after a pause and a rollback, with the bad version's code](held-turn-outlived-its-version.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A loop in a constructor had harmless upgrades refused](loop-in-a-constructor-refused-upgrades.md)
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
@@ -435,16 +453,22 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A record that replaced a sealed interface read a debit as a credit](sealed-case-skipped-a-migration.md)
 - [A record that replaced one in the same form was not converted](replaced-record-not-converted.md)
 - [A record with a removed component could never be discarded](removed-component-kept-its-record-for-ever.md)
+- [A repeated rollback brought the bad version back](repeated-rollback-went-forward.md)
 - [A result that JavaScript passed on was migrated as another record](passed-result-is-read-as-another-record.md)
 - [A rollback dropped a component that an earlier release had removed](rollback-dropped-what-an-earlier-release-removed.md)
+- [A rollback failed waiting calls, and an upgrade failed a waiting creation](changes-failed-waiting-calls.md)
 - [A rollback lost a row's later form, a list's order and fields' sharing](rollback-lost-forms-orders-sharing.md)
 - [A rollback parked the steps that read another program's wider result](rollback-parked-another-programs-result.md)
+- [A round of migrations revived dropped objects](round-revived-dropped-objects.md)
+- [A round's calls and migrations lost their caller](round-lost-its-caller.md)
 - [A saved web call failed after an upgrade added a component](waiting-web-call-lacks-a-new-component.md)
 - [A second timer in a constructor never started in old objects](second-timer-never-started.md)
 - [A statement of a constructor with no parameters ran before a migration](constructor-with-no-parameters.md)
 - [A step that waited again after an upgrade failed on an older result](step-that-waited-again.md)
+- [A vat that was made during a pause hung lists, rounds, moves, `end` and retirement](vat-made-during-a-pause.md)
 - [A web call that waited across an upgrade skipped its migration](waiting-web-call-skips-its-migration.md)
 - [After a component was removed, old records parked turns for good](removed-component-parked-turns.md)
+- [After a program's shard was lost, `rollback --to 1` kept the bad version](lost-shard-renumbered-versions.md)
 - [After a rollback a feed dropped components, and parked its object](feed-after-rollback.md)
 - [After a rollback, a payment took on another's payee](row-inherited-a-component.md)
 - [After a rollback, a record lost a component on its way to a step](step-stripped-a-component.md)
@@ -453,6 +477,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [An added component with a check made old records unreadable](added-component-with-a-check.md)
 - [An added field's value depended on when an object next had a turn](first-values.md)
 - [An edited map was migrated again](edited-map-is-migrated-again.md)
+- [An ended trial or a rollback blinded the next upgrade's check](ended-trial-blinded-the-check.md)
 - [An exception could be renamed with no mark, and a refund was missed](exception-renamed-with-no-mark.md)
 - [An object that slept through a version got zero or null](sleeping-objects.md)
 - [An object's migration read zero for a name that was never saved](migration-reads-zero.md)
@@ -463,26 +488,41 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Any migration let a table that the constructor fills stay empty](new-table-stayed-empty.md)
 - [JSON that waited in the gateway skipped its migration](held-json-is-dated-too-late.md)
 - [Nothing named the fields that an earlier release's upgrade had left unset](earlier-upgrade-left-a-field-unset.md)
+- [Paused vats with mail used up their kernel's thread](paused-vats-polled.md)
+- [Slow disks passed the lead round for ever](slow-disks-passed-the-lead-round-for-ever.md)
 - [Stricter checks of upgrades hit programs that had done nothing wrong](stricter-checks-hit-old-programs.md)
+- [The check of constructors' work stopped at steps and calls](work-behind-a-set-up-step.md)
 - [The stricter checks refused sound upgrades and conversions](checks-refused-sound-programs.md)
 - [The upgrade check missed code that makes keys or sets fields](upgrade-check-missed-code.md)
 - [Whether a component was removed depended on which places existed](removal-depended-on-places.md)
-- [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
 
 ## Idempotency keys and `once`
 
-- [A POST that curl or Java sent again ran twice](post-is-sent-twice.md)
-- [A POST that was too large said `NOT_RUN` while another attempt with its key could run](refused-attempt-spoke-for-its-key.md)
+- [`once` gave a request the result of another that differed in the client's own promise](own-promise-hid-another-request.md)
+- [`once` on a vat waited for a directory that was cut off](once-waited-for-the-directory.md)
+- [`once` refused a retry that had an equal map of another class](equal-map-refused-a-retry.md)
+- [`once` refused a retry that passed an object which was published later](publish-refused-a-retry.md)
+- [`once` refused a true retry if a set's items had two references each](set-order-refused-a-retry.md)
+- [`once` refused a true retry if a stage that it passed completed at another moment](stage-timing-refused-a-retry.md)
+- [`once` refused a true retry if the crash had broken a promise that the first attempt passed](crash-made-a-retry-differ.md)
+- [`once` refused the same block if it made a promise of the same completion stage](one-stage-refused-a-retry.md)
+- [`once` refused the very same request after a garbage collection](collection-refused-a-retry.md)
+- [`saved()` completed for a request whose key had been used for another](saved-hid-a-reused-key.md)
 - [A call overtook a request that was sent early](call-overtook-an-early-request.md)
 - [A forwarded answer passed a held request](forwarded-answer-passed-a-request.md)
+- [A kernel that was added after a full restart took itself for restored](added-kernel-took-itself-for-restored.md)
 - [A key answered a request whose map was in another order](key-ignored-an-order.md)
 - [A key that the first release saved answered any request](first-release-key-answered-anything.md)
 - [A keyed POST whose outcome was unknown was retried until it ran again](keyed-post-retried-until-it-ran-again.md)
 - [A later request took the key](later-request-took-the-key.md)
+- [A POST that curl or Java sent again ran twice](post-is-sent-twice.md)
+- [A POST that was too large said `NOT_RUN` while another attempt with its key could run](refused-attempt-spoke-for-its-key.md)
 - [A retry of `once` waits for a promise that only the dead process would have had decided](retry-waits-for-a-dead-process.md)
 - [A retry on a lane that a vat handed out was said not to have run](retry-on-a-given-lane-said-not-run.md)
 - [A saved key with an accent got `NoSuchKey`](accented-key-was-not-found.md)
+- [A stale hint spent a POST's key for good](a-stale-hint-spent-a-key.md)
 - [A true retry failed if its first request was sent early](early-request-hid-an-own-object.md)
+- [A true retry in another order was told `NOT_RUN`](reordered-retry-was-called-not-run.md)
 - [A true retry of the second release's key for a set of alike items got `UNKNOWN`](old-key-of-alike-items-lost-its-result.md)
 - [A true retry was refused in some JVMs](true-retry-depended-on-the-jvm.md)
 - [A true retry with a decided promise was called another request](decided-promise-said-not-run.md)
@@ -498,28 +538,24 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [An older key answered another request that had a completed stage or a set of alike items](older-key-answers-another-request.md)
 - [Calls behind a refused request failed with the wrong cause](calls-behind-a-refusal.md)
 - [Held requests blocked the call that would have let them go](held-requests-blocked-their-decision.md)
+- [Keys ran twice after a restart by a wrong clock](keys-expired-in-an-outage.md)
 - [Saved calls behind a repeat waited for the next process](stand-in-waits-for-a-dead-reader.md)
 - [The retry of a keyed POST that had run was answered `NOT_RUN`](keyed-retry-said-not-run.md)
 - [Three more promises of its own misled a key](own-promises-misled-a-key.md)
 - [Unused POST tickets outlasted keys and sessions](audit-counts-tickets.md)
-- [`once` gave a request the result of another that differed in the client's own promise](own-promise-hid-another-request.md)
-- [`once` on a vat waited for a directory that was cut off](once-waited-for-the-directory.md)
-- [`once` refused a retry that had an equal map of another class](equal-map-refused-a-retry.md)
-- [`once` refused a retry that passed an object which was published later](publish-refused-a-retry.md)
-- [`once` refused a true retry if a set's items had two references each](set-order-refused-a-retry.md)
-- [`once` refused a true retry if a stage that it passed completed at another moment](stage-timing-refused-a-retry.md)
-- [`once` refused a true retry if the crash had broken a promise that the first attempt passed](crash-made-a-retry-differ.md)
-- [`once` refused the same block if it made a promise of the same completion stage](one-stage-refused-a-retry.md)
-- [`once` refused the very same request after a garbage collection](collection-refused-a-retry.md)
-- [`saved()` completed for a request whose key had been used for another](saved-hid-a-reused-key.md)
 
 ## Sessions and the Java client
 
+- [`close()` returned although one-way calls were lost](close-hides-lost-sends.md)
+- [`close()` returned normally although sends made after the session's end were lost](close-hid-late-sends.md)
+- [`saved()` completed although another thread's one-way send had been refused](saved-missed-another-thread.md)
+- [`saved()` succeeded after a request that was refused](saved-missed-a-refusal.md)
 - [A call that a published object had run was reported as `NOT_RUN`](redelivered-call-said-not-run.md)
 - [A call that one of the first two releases gave to a client could say `NOT_RUN`, or be applied twice](early-sessions-calls-could-run-twice.md)
 - [A client hung for good when one call passed very many settled results](many-results-hung-a-client.md)
 - [A client read its own promise as plain data](clients-own-promise-had-no-type.md)
 - [A client that was cut off just as it opened lost its session](client-cut-off-as-it-opened.md)
+- [A client that was told its leader rested before it dialled](a-client-rested-after-a-redirect.md)
 - [A client's own promise showed later changes to its value](own-promise-shared-its-value.md)
 - [A closed client's empty session stayed for ten minutes](empty-session-stayed.md)
 - [A dead process's late hello ended its successor](dead-process-displaced-its-successor.md)
@@ -538,23 +574,29 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Overload reordered the calls that callbacks send](overload-reorders-callbacks.md)
 - [Releasing an argument broke a call that was already queued](release-broke-a-queued-call.md)
 - [Results that were passed with `vats.promise` were never forgotten](passed-promises-cut-a-session.md)
-- [`close()` returned although one-way calls were lost](close-hides-lost-sends.md)
-- [`close()` returned normally although sends made after the session's end were lost](close-hid-late-sends.md)
-- [`saved()` completed although another thread's one-way send had been refused](saved-missed-another-thread.md)
-- [`saved()` succeeded after a request that was refused](saved-missed-a-refusal.md)
 
 ## Services, lanes and workers
 
+- [`cluster stop` dropped slow posts](cluster-stop-dropped-slow-posts.md)
+- [`services set` did not reach a call that rested between attempts](policy-missed-resting-calls.md)
+- [`vatline services` listed nothing while one kernel was down](one-kernel-hid-every-service.md)
 - [A 422 with a plain text body was not a refusal](plain-refusal-was-unknown.md)
+- [A call passed one on an old lane reference that had been let go](call-passed-old-references-that-were-let-go.md)
 - [A call that got a 204 with a framing header was posted for ever](empty-reply-was-posted-for-ever.md)
 - [A full disk threw away a post's large reply](full-disk-dropped-a-reply.md)
 - [A lane renewed its way past its own lost calls](a-lane-renewed-past-its-lost-calls.md)
 - [A lane skipped a call that had waited for memory](a-lane-skipped-a-call-that-waited-for-memory.md)
+- [A lane that a vat passed to its own object lost its order](lane-passed-within-a-vat-lost-its-order.md)
+- [A later call ran in a refused one's place once the lane was let go](later-call-ran-in-a-refused-ones-place.md)
 - [A node with `max_clients` clients posted nothing](full-node-posted-nothing.md)
+- [A poll of a paused subscriber never ended](poll-of-a-paused-subscriber.md)
 - [A post that got 200 under an odd or large head was repeated for ever](odd-head-was-no-reply.md)
+- [A refused retry let the lane pass an attempt that still ran](refused-retry-let-the-lane-pass-an-attempt.md)
+- [A restarted client's call ran before its own saved calls](restarted-client-overtook-its-own-lane.md)
 - [A service kept a row for each resting call that 0.4.0 answered](rests-outlived-their-calls.md)
 - [A service's HTTP replies filled the heap of one node after another](service-replies-filled-the-heap.md)
 - [A settled promise of nothing was posted as a Java object's fields](service-posted-a-java-object.md)
+- [A stopped worker let a lane's later call pass an attempt that still ran](stopped-worker-let-later-calls-pass.md)
 - [A surviving service dropped a call, and made the next one](a-service-skipped-calls-after-a-loss.md)
 - [A worker ran more calls at once than its limit](worker-ran-past-its-limit.md)
 - [A worker that released an argument failed other calls for good](worker-release-failed-other-calls.md)
@@ -567,29 +609,28 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [An exception in a worker's stage was final](failed-stage-was-final.md)
 - [Answers waited a minute for each retry](answers-waited-a-minute-each.md)
 - [Callers that were each within the hard cap lost calls to a service](service-was-cut-from-itself.md)
+- [Calls that had failed at their deadlines stayed in the backlog](expired-calls-filled-the-backlog.md)
 - [Idle workers waited in the kernel that their service had left](idle-workers-stayed-behind-a-move.md)
 - [One address that stalled in its replies held up a node's other services](stalled-replies-held-up-other-services.md)
+- [One poll with a wrong name failed every waiting call of a service](poll-failed-a-plain-services-calls.md)
 - [One silent call took all of a worker's places](one-silent-call-took-every-place.md)
 - [Planned changes threw away the answers of posts under way](planned-stop-dropped-posts.md)
 - [Posts tried only the first address of a host name](posts-tried-one-address.md)
 - [With a small heap, two calls stopped a service, and one answer ended every worker](large-values-stopped-a-service.md)
-- [`cluster stop` dropped slow posts](cluster-stop-dropped-slow-posts.md)
-- [`services set` did not reach a call that rested between attempts](policy-missed-resting-calls.md)
-- [`vatline services` listed nothing while one kernel was down](one-kernel-hid-every-service.md)
 
 ## The web port and JavaScript
 
-- [A JavaScript error with a `type` property did not have its name as its type](javascript-error-loses-its-name.md)
-- [A POST answered 200 with references that did not work](post-gave-references-that-did-not-work.md)
-- [A POST's answer was cut off after 60 s, although it was being read](slow-answer-was-cut-off.md)
-- [A WebSocket that read slowly behind a buffer was cut](slow-websocket-reader-is-cut.md)
 - [A call with a failed promise in its arguments does not reach a JavaScript object](failed-argument-skips-javascript.md)
 - [A decimal that JavaScript sends back as plain data is text](decimal-comes-back-as-text.md)
 - [A failure that JavaScript sent back as data lost `NOT_RUN`](failure-from-javascript-loses-not-run.md)
+- [A JavaScript error with a `type` property did not have its name as its type](javascript-error-loses-its-name.md)
 - [A keyed POST got 500 when its session ended](keyed-post-got-500.md)
 - [A keyed POST that was too large was told to try again for ever](too-large-post-was-retried.md)
+- [A POST answered 200 with references that did not work](post-gave-references-that-did-not-work.md)
+- [A POST's answer was cut off after 60 s, although it was being read](slow-answer-was-cut-off.md)
 - [A record from the web was silently changed by its constructor](web-record-is-rounded.md)
 - [A settled promise of an optional reference came back as failed](settled-optional-reference.md)
+- [A WebSocket that read slowly behind a buffer was cut](slow-websocket-reader-is-cut.md)
 - [Answers to POSTs that nobody read could end a node](unread-answers-end-a-node.md)
 - [Calls through the gateway can wait for each other for ever](javascript-calls-wait-for-each-other.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](passed-result-overtook-its-field.md)
@@ -599,6 +640,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [One huge POST failed its token's other POSTs](huge-post-ended-a-shared-session.md)
 - [The search for rings stalled the gateway](ring-search-stalled-the-gateway.md)
 - [Unread answers of many tokens could fill a node's heap](each-token-had-an-answer-beyond-the-budget.md)
+- [Unread stories and polls ran a node out of heap](unread-stories-and-polls-filled-the-heap.md)
 - [Web callers that did not read denied others their large answers](unread-answers-denied-others.md)
 - [Web requests that waited filled a node's heap](waiting-web-requests-fill-the-heap.md)
 - [When a WebSocket ended, one call was skipped and the next ran](javascript-skipped-a-call.md)
@@ -606,6 +648,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 ## The directory
 
 - [A lookup passed the creation that caused it](lookup-passed-its-create.md)
+- [A payment by name passed the creation of its account](a-payment-by-name-passed-the-creation.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
 
@@ -623,24 +666,40 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A map passed for a reference in an export](map-passed-for-a-reference-in-an-export.md)
 - [A node that was restored again was locked out](half-restored-node-was-locked-out.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](restores-took-the-past-for-their-own.md)
+- [A restore missed a service that was moving](restore-missed-a-moving-service.md)
+- [A slow leader failed a backup or a search with "out of turn"](a-repeated-confirmation-failed-a-cut.md)
+- [A store that hung or was slow stopped the archive, and blocked operators](store-that-hangs.md)
+- [A story listed a turn before its cause, and changed its values](stories-were-out-of-order.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
 - [After a restore, a call that was on its way to a service got a new key](restored-call-got-a-new-key.md)
 - [After a restore, a call to a client got a new id, or was said not to have run](restore-misreported-calls-to-clients.md)
 - [After a restore, a pipelined payment was said not to have run](restored-pipeline-said-not-run.md)
 - [After a restore, a service said that a call had not run](restored-service-said-not-run.md)
+- [An added node made a gap in the archive](added-node-broke-the-archive.md)
+- [An export and a story hid a call that had a deadline](deadlines-hid-calls-in-exports-and-stories.md)
 - [An export hid a record's form](export-hides-forms.md)
 - [An export left out a call that an operator had retried](export-missed-a-retried-call.md)
 - [An export left out failures that were kept for a retry](export-left-out-kept-failures.md)
 - [An export left out the calls that waited in a service](export-left-out-carried-calls.md)
+- [An export was refused if a vat was moving](export-refused-a-moving-vat.md)
 - [Any election restarted a whole backup](an-election-restarted-a-backup.md)
+- [One story whose kernel was out of reach stopped all the others](one-story-stopped-the-others.md)
+- [One wrong clock emptied the archive](wrong-clock-emptied-the-archive.md)
+- [The archiver reported cuts that could not be restored](cuts-that-could-not-be-restored.md)
 - [Two restores of one backup can give out the same ids](two-restores-repeat-ids.md)
 
 ## Tokens, certificates and the audit log
 
+- [`abandon --forget-keys` left no entry in the audit log](forgetting-keys-was-not-audited.md)
+- [`audit-log` lacked entries during a merge, and exited with 0](lists-during-a-merge.md)
+- [`token create` deleted the secret of a token that it had made](unconfirmed-token-lost-its-secret.md)
+- [`token create` deleted the secret while it could not know whether the token was made](unanswered-token-lost-its-secret.md)
+- [`token list` gave an old list with no warning](old-token-list.md)
 - [A denied administrator became the last, and worked again](denied-administrator-became-the-last.md)
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
 - [A narrower token gets its holder's earlier references by repeating a key](narrower-token-repeats-a-key.md)
 - [A node took a renewed certificate that no handshake could use](renewal-with-an-unusable-key.md)
+- [A rate counted questions as calls, and a keyed chain as one call](rates-counted-the-wrong-calls.md)
 - [A reference exported under a narrow interface gave the whole object](narrow-export-gave-whole-object.md)
 - [A reused key took a token's limits off its lookups](stand-in-dropped-a-grant.md)
 - [A revocation lapsed when its sender was revoked](revocation-lapsed-with-its-sender.md)
@@ -661,11 +720,6 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Revoking a name that was used again left its earlier secret](reused-name-kept-an-earlier-secret.md)
 - [The audit log lacked `init` and `cycles --collect`](init-and-collection-were-not-audited.md)
 - [Two audit entries of one millisecond could share a key](audit-entries-shared-a-key.md)
-- [`abandon --forget-keys` left no entry in the audit log](forgetting-keys-was-not-audited.md)
-- [`audit-log` lacked entries during a merge, and exited with 0](lists-during-a-merge.md)
-- [`token create` deleted the secret of a token that it had made](unconfirmed-token-lost-its-secret.md)
-- [`token create` deleted the secret while it could not know whether the token was made](unanswered-token-lost-its-secret.md)
-- [`token list` gave an old list with no warning](old-token-list.md)
 
 ## Data of earlier releases
 
@@ -675,18 +729,20 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Monitoring and diagnosis
 
-- [A trace was drawn as finished while one of its calls waited](trace-ended-while-its-call-rested.md)
-- [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
-- [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 - [`status` said healthy while a link was dead](status-misses-a-dead-link.md)
 - [`status` said healthy while a node was stopping](stopping-node-was-healthy.md)
+- [`status` said healthy while calls waited for minutes](status-missed-long-waits.md)
 - [`status` said that a replica had restarted when it had not](status-invented-a-restart.md)
 - [`why` said that a client had a call which it had never been given](why-said-a-call-was-given.md)
 - [`why` said that a client which had closed had been given a call](why-says-a-closed-client-has-the-call.md)
+- [A trace was drawn as finished while one of its calls waited](trace-ended-while-its-call-rested.md)
+- [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
+- [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 
 ## The tests themselves
 
 - [A network test failed on a busy machine](network-test-raced-its-handshakes.md)
+- [A test failed by the order of a `Map.of`](a-test-went-by-the-order-of-a-map.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
