@@ -60,7 +60,10 @@ public final class PausedVats {
         }
         for (int count = 0; count < STEP_VATS && !unreviewed.isEmpty(); count++) {
             long vat = unreviewed.remove();
-            if (waiting.contains(vat) && !surroundings.isPaused(vats.nameOf(vat))) {
+            if (!vats.has(vat)) {
+                // A vat that moves has gone some time before its move ends.
+                forget(vat);
+            } else if (waiting.contains(vat) && !surroundings.isPaused(vats.nameOf(vat))) {
                 forget(vat);
                 vats.wake(vat);
             }

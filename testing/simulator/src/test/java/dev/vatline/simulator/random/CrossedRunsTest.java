@@ -43,6 +43,13 @@ class CrossedRunsTest {
     }
 
     @Test
+    void aKernelDoesNotWakeAPausedVatThatHasJustLeft() {
+        assertThat(RandomRun.of(Mix.usual(Setting.of(40_089, OptionalInt.empty())))
+                        .failure())
+                .isNull();
+    }
+
+    @Test
     void theRunsFailIfAnHeirTakesALostKeyForANewOne() throws ReflectiveOperationException {
         LongFunction<String> without = new Ablation(
                         "dev.vatline.runtime.host.LostKeys",
