@@ -20,7 +20,8 @@ A backup loses nothing in the first cluster, so that one is judged in full. In t
 - **Six replicas** are lost a region at a time, in clusters of 18 nodes. No run loses four of six spread replicas.
 - **Left out.** `LaneTraffic` cannot outlive a cut of its client, so runs that cut have only the other services' lanes. After a loss, only the outcomes of its vats' calls are checked.
 
-Three faults of the runs themselves showed. A round that is `RoundLost` is rightly refused. A backup from before the raise must be raised. And a node in a stall of eight seconds seemed to be at rest, so the last check of the tables now waits for stalls to end.
+The runs had faults of their own. A round that is `RoundLost` is rightly refused. A backup from before the raise must be raised. A killed worker keeps its promises until its session expires.
+A repeated batch looked like a gap after a restore, and a lost pair had the kernel that shelters the clients. A node in a stall of eight seconds seemed to be at rest, so the last check of the tables now waits for stalls to end.
 
 ## Bystanders
 
@@ -40,3 +41,33 @@ A list is not demanded while a shard is cut off. Nor is a second move of a vat w
 ## Seeds that did not repeat
 
 Sixteen crossed seeds ran in two JVMs, in opposite orders and with different collectors' settings. One differed: `TopicFeeder` told an heir of a topic's subscribers in the order of a `Set.copyOf`, which each JVM chooses anew.
+With that mended, fifteen of the seeds that CI runs had the same fingerprints in two JVMs.
+
+Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch, and not alone. It had no topics, so that is not its cause. Five runs of it in one JVM now have the same packets, and read the same 199,657 rows,
+at most 260 in a step. What differed then was not found.
+
+## Counts
+
+These are the batches of fresh seeds, while the code changed. Most checked a kernel's rows at every twelfth seal, and not at each, which saves a third of the time. A crossed run takes about five seconds of a core, and 20,000 have not been run.
+
+| Runs | How many | Failed for the product | Failed for the runs' own faults |
+|---|---|---|---|
+| `--crossed` | 303 | 0 | 5 |
+| `--crossed --abandon` | 355 | 4 | 20 |
+| `--crossed --abandon --spread` | 106 | 1 | 1 |
+| `--crossed --replicas 6` | 112 | 0 | 1 |
+| `--crossed --abandon --replicas 6` | 49 | 0 | 0 |
+| No option | 108 | 1 | 0 |
+| The seeds of CI, on a later build | 25 | 1 | 0 |
+| Bystanders alone | 380 | 51 | 0 |
+
+| Runs | Found in the product |
+|---|---|
+| 2 | [A kernel woke a paused vat that had left](../bugs/a-paused-vat-was-woken-after-it-left.md). One was a seed of CI. |
+| 2 | A scan for each frame, in a first version of [another fix](../bugs/calls-waited-for-a-skipped-position.md) |
+| 1 | [Other such scans](../bugs/each-frame-read-every-abandoned-kernel.md) |
+| 1 | [A repeated confirmation was refused](../bugs/a-repeated-confirmation-failed-a-cut.md) |
+| 4 | [An idle holder needs a kernel that its vat has left](../bugs/a-holder-needs-the-old-kernel.md), which is open |
+| 48 | The three waits of the first bystanders, above |
+
+No run lost a confirmed call, ran one twice or broke an order.
