@@ -33,11 +33,6 @@ record Residents(Vats vats, ObjectStore heap, Sessions sessions, Homes homes) im
         return page;
     }
 
-    @Override
-    public boolean lives(long id, String name) {
-        return vats.lives(id, name);
-    }
-
     private Delivery.Resident describe(Vat vat) {
         if (!vat.isEnding && vat.isSession && sessions.peek(vat.id).isLasting) {
             Decoder key = new Decoder(sessions.peek(vat.id).nameKey);

@@ -253,11 +253,6 @@ public interface Delivery {
         record Nameless(long id) implements Resident {}
     }
 
-    /** For a host alone: whether the first object of a vat is in its kernel, and that vat has a name and lives. It may then pass it on. */
-    default boolean takeRoot(String vat, long root) {
-        return false;
-    }
-
     /** One of a vat's objects. A large state is not in memory. */
     record SavedObject(long name, Value state) {}
 

@@ -6,9 +6,4 @@ import java.util.List;
 /** A kernel's vats and lasting sessions, a page at a time. */
 public interface ResidentList {
     List<Delivery.Resident> after(long id, int limit);
-
-    /** Whether a vat is here under a name, and has not begun to end. */
-    default boolean lives(long id, String name) {
-        return false;
-    }
 }

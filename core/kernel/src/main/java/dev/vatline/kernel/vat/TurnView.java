@@ -385,14 +385,6 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
-    public boolean takeRoot(String name, long root) {
-        Export export = Names.isHost(object()) ? turns.protocol.exports.find(root) : null;
-        boolean lives = export != null && isStayingHere(root) && turns.residents.lives(export.vat(), name);
-        listedRoots = lives ? Set.of(root) : Set.of();
-        return lives;
-    }
-
-    @Override
     public List<SavedObject> objects(long after, int limit) {
         List<SavedObject> page = Arrays.stream(turns.heap.objects(vat.id, after + 1, limit))
                 .mapToObj(name -> new SavedObject(name, Objects.requireNonNull(turns.heap.state(vat.id, name))))

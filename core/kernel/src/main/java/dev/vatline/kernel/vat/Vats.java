@@ -83,12 +83,6 @@ public final class Vats implements Mailboxes {
                 .toList();
     }
 
-    /** Whether a vat has its row here, has this name, and has not begun to end. */
-    public boolean lives(long id, String name) {
-        Vat vat = vats.peek(id, 0);
-        return vat != null && !vat.isEnding && vat.name.equals(name);
-    }
-
     /** A task or an alarm may outlast its vat's stay here. */
     public boolean has(long id) {
         return vats.peek(id, 0) != null;

@@ -75,7 +75,6 @@ public final class KernelPrograms implements Programs, Surroundings {
     private final Duration keyLifetime;
     private final LongSupplier secrets;
     final ServiceProgram services;
-    final Hints hints = new Hints();
     private final Function<TurnScope, Directory> directories = this::directory;
 
     /** A copy of the host's rows, which it has this forget when it changes one. */

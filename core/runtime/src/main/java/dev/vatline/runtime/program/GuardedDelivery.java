@@ -70,11 +70,6 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
-    public boolean takeRoot(String vat, long root) {
-        return read(() -> kernel.takeRoot(vat, root));
-    }
-
-    @Override
     public List<SavedObject> objects(long after, int limit) {
         return read(() -> kernel.objects(after, limit));
     }
