@@ -1,6 +1,6 @@
 # A kernel stopped when it woke a paused vat that had just left
 
-Found by: the [crossed random runs](../design/crossed-runs.md), in two of about 170, soon after paused vats ceased to poll. No release had it.
+Found by: the [crossed random runs](../design/crossed-runs.md), in two of 279, soon after paused vats ceased to poll. No release had it.
 
 **How it showed.** A kernel threw `NullPointerException` in `PausedVats.wakeResumed`, in runs that moved vats.
 

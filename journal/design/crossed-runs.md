@@ -52,7 +52,7 @@ These are the batches of fresh seeds, while the code changed. Most checked a ker
 
 | Runs | How many | Failed for the product | Failed for the runs' own faults |
 |---|---|---|---|
-| `--crossed` | 303 | 0 | 5 |
+| `--crossed` | 410 | 0 | 5 |
 | `--crossed --abandon` | 355 | 4 | 20 |
 | `--crossed --abandon --spread` | 106 | 1 | 1 |
 | `--crossed --replicas 6` | 112 | 0 | 1 |
