@@ -71,7 +71,7 @@ class LostListsStormTest {
                     .seed(seed)
                     .mapOfThree()
                     .spreadReplicas()
-                    .clusterVersion(dice.nextBoolean() ? Versions.V7 : Versions.V5)
+                    .clusterVersion(dice.nextBoolean() ? Versions.V6 + (int) (seed % 2) : Versions.V5)
                     .tuning(Tuning.DEFAULT.withRunningAhead(true).withoutDiversions())
                     .start();
             keepers = ofRank(0);
