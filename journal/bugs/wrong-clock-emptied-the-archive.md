@@ -10,4 +10,7 @@ so one slow clock hid a gap.
 
 **The fix.** [The archiver goes by the cluster's time](../design/archive-time.md), which lists the options. Intervals are on the steady clock, and nodes age a cut by the cluster's time. Unpacking gives the backup the time of the cut's name, so old archives have one time too.
 
-**Tests.** `ArchiveTimeTest`. The archiver no longer takes a date, so those tests move the nodes' clocks.
+**Tests.** `ArchiveTimeTest`.
+
+**What the first fix broke.** It followed every leap of the cluster's time. In an independent test the nodes' clocks went back an hour, each cut was named a millisecond after the last, and `--at` restored a payment made 4 s after the time given.
+After a leap of a month ahead, `--at` would have given one old cut for that month. The archiver's date now decides whether a leap is followed. The test is `aLeapOfTheNodesClocksMovesNoCut`.

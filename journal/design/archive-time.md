@@ -2,7 +2,7 @@
 
 **The problem.** The archiver's own date named, ordered and aged its cuts. [One wrong clock](../bugs/wrong-clock-emptied-the-archive.md) then deleted the archive's past, or made `--at latest` restore an old cut.
 
-**The decision.** The archiver has no date. It counts on from the cluster's time by its steady clock. A cut is named after every cut that the archive has, and only later cuts make one old.
+**The decision.** The archiver counts on from the cluster's time by its steady clock. Its own date only decides whether it follows a leap of that time. A cut is named after every cut that the archive has, and only later cuts make one old.
 
 | Question | Option | Verdict |
 |---|---|---|
@@ -13,6 +13,9 @@
 | | **That time, counted from the question** | Chosen. It is never early. The offset is kept for as long as later answers allow it, so the quickest answer sets it. |
 | What orders cuts? | A serial number in the name | 0.6.0 would not list such a name, so there would be no way back. |
 | | **A time above every name in the archive** | Chosen. It costs one listing a cut. After a cut in the future, names are late until that time has come, and `--at` errs toward older cuts. |
+| What if the cluster's time leaps? | Follow it | After a leap back, all cuts are named within milliseconds, and `--at` takes the last of them. |
+| | Never name a cut earlier than the last one plus the steady time since | After a leap ahead that is undone, names would be late for ever. |
+| | **Follow it, unless the archiver's date is within half the leap of the time that was counted on** | Chosen. Two of three clocks decide, and no name is ever taken from the date. If the date leaps too, or the archiver starts during the leap, it follows. |
 | What makes a cut old? | The cluster's time | A cluster of one node has one clock, and all of a cluster's clocks can share a wrong source. |
 | | **The later cuts, with a gap counted as five minutes** | Chosen. No clock can delete more than five minutes by a leap. An archive keeps more after an outage, and a store that is full frees no cut by waiting. |
 

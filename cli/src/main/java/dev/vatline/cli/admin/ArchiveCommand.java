@@ -15,6 +15,7 @@ import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.node.archive.Archiver;
 import dev.vatline.node.archive.MissingSegments;
 import dev.vatline.node.backup.Restore;
+import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.config.Times;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.node.metadata.Labels;
@@ -104,6 +105,12 @@ public final class ArchiveCommand {
         }
 
         @Override
+        public void ignoredLeap(long millis) {
+            System.err.println(Instant.now() + " The cluster's time has leapt, and is " + ClusterTime.showError(millis)
+                    + ". This machine's date has not, so cuts are dated as before. Check the nodes' clocks.");
+        }
+
+        @Override
         public void failed(String what) {
             System.err.println(Instant.now() + " Will try again, since " + what);
         }
@@ -145,6 +152,7 @@ public final class ArchiveCommand {
                 admin.withTokenFrom(() -> operator.cluster.withTokenOfNow(first).token()),
                 CompletableFuture::join,
                 () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                System::currentTimeMillis,
                 new SecureRandom(),
                 target,
                 schedule,

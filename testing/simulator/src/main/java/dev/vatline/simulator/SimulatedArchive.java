@@ -35,6 +35,7 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
 
     private final World world;
     private final SplittableRandom random;
+    private Duration clockError = Duration.ZERO;
     private double failingShare;
     private Consumer<String> beforeCall = _ -> {};
     private boolean isListed = true;
@@ -50,6 +51,7 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
                 admin,
                 world::await,
                 () -> world.nowNanos() / 1_000_000,
+                () -> world.now().plus(clockError).toEpochMilli(),
                 random.split(),
                 new Archiver.Target(this, SimulatedArchive::seal),
                 schedule,
@@ -61,6 +63,11 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
         for (long endNanos = world.nowNanos() + time.toNanos(); world.nowNanos() < endNanos; ) {
             world.run(Duration.ofMillis(archiver.step() ? 0 : 50));
         }
+    }
+
+    /** How far the date of the archiver's machine is ahead. */
+    public void setClockError(Duration error) {
+        clockError = error;
     }
 
     /** Has that share of its calls fail. A put that fails may have taken effect. */

@@ -72,6 +72,9 @@ public final class Archiver implements AutoCloseable {
         /** The archive has a cut of a time that has not come, so a new one had to be named later than it is. */
         default void namedLate(Duration by) {}
 
+        /** The cluster's time has leapt so far ahead, or back if negative, and a new cut was named as if it had not. */
+        default void ignoredLeap(long millis) {}
+
         /** It will try again. */
         default void failed(String what) {}
     }
@@ -122,6 +125,7 @@ public final class Archiver implements AutoCloseable {
             AdminClient admin,
             Waiter waiter,
             LongSupplier steadyMillis,
+            LongSupplier dateMillis,
             RandomGenerator random,
             Target target,
             Schedule schedule,
@@ -130,7 +134,7 @@ public final class Archiver implements AutoCloseable {
         given = admin;
         this.waiter = waiter;
         this.steadyMillis = steadyMillis;
-        clock = new ArchiverClock(steadyMillis);
+        clock = new ArchiverClock(steadyMillis, dateMillis);
         this.random = random;
         this.target = target;
         this.schedule = schedule;
@@ -214,6 +218,9 @@ public final class Archiver implements AutoCloseable {
         lastCutMillis = status.time.toEpochMilli();
         tellNodes(Optional.of(lastCutMillis));
         listener.cut(name);
+        if (clock.clusterErrorMillis() != 0) {
+            listener.ignoredLeap(clock.clusterErrorMillis());
+        }
         if (time.isAfter(ended.plusMillis(ClusterTime.TOLERANCE_MILLIS))) {
             listener.namedLate(Duration.between(ended, time));
         }

@@ -17,8 +17,10 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** No machine's clock names, orders, ages or deletes a cut. An archiver is given no date at all. */
+/** No machine's clock names, orders, ages or deletes a cut. */
 class ArchiveTimeTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final Duration MONTH = Duration.ofDays(30);
@@ -43,6 +45,36 @@ class ArchiveTimeTest {
                 .hasSizeGreaterThan(3)
                 .allSatisfy(cut ->
                         assertThat(cut.time()).isBetween(begun, world.now().plus(SECOND)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-PT1H", "-PT1M", "P30D"})
+    void aLeapOfTheNodesClocksMovesNoCut(Duration leap) {
+        assertThatCutsHaveTrueTimes();
+        setNodesClocks(leap);
+        assertThatCutsHaveTrueTimes();
+        setNodesClocks(Duration.ZERO);
+        assertThatCutsHaveTrueTimes();
+    }
+
+    @Test
+    void theArchiversDateMovesNoCut() {
+        archive.setClockError(MONTH);
+        assertThatCutsHaveTrueTimes();
+        archive.setClockError(MONTH.negated());
+        assertThatCutsHaveTrueTimes();
+    }
+
+    @Test
+    void cutsFollowClocksThatAreSetRight() {
+        world.nodes().forEach(node -> node.setClockError(Duration.ofHours(-1)));
+        world.run(Duration.ofSeconds(30));
+        archive.follow(archiver, Duration.ofSeconds(3));
+        assertThat(archive.cuts().getLast().time()).isBefore(world.now().minus(Duration.ofMinutes(59)));
+
+        setNodesClocks(Duration.ZERO);
+
+        assertThatCutsHaveTrueTimes();
     }
 
     @Test
@@ -95,6 +127,18 @@ class ArchiveTimeTest {
 
     /** Returns once the cluster has followed them, and the archive has been pruned by that time. */
     private void setClocks(Duration error) {
+        archive.setClockError(error);
+        setNodesClocks(error);
+    }
+
+    private void assertThatCutsHaveTrueTimes() {
+        Instant begun = world.now();
+        archive.follow(archiver, Duration.ofSeconds(3));
+
+        assertThat(archive.cuts().getLast().time()).isBetween(begun, world.now().plus(SECOND));
+    }
+
+    private void setNodesClocks(Duration error) {
         world.nodes().forEach(node -> node.setClockError(error));
         archive.follow(archiver, Duration.ofSeconds(30));
     }
