@@ -26,29 +26,32 @@ class ZonesDuringMovesTest {
         group.commit(3);
     }
 
-    @Test
-    void aMoveWithinAZoneWaitsWhileAThirdVoterIsAway() {
+    @ParameterizedTest(name = "member {0} leaves")
+    @ValueSource(ints = {0, 2})
+    void aMoveWithinAZonePassesOnItsOneVoteWhileAThirdVoterIsAway(int leaver) {
         start();
         group.machine(1).kill();
         load();
-        group.machine(3).start();
-        group.want(List.of(3, 1, 2));
+        group.machine(leaver + 3).start();
+        group.want(List.of(leaver + 3, 1, 2 - leaver));
         load();
-        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(0, 2);
+        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(leaver + 3, 2 - leaver);
+        group.machine(leaver).destroy();
+        group.commit(3);
 
         group.machine(1).start();
         group.awaitHealth();
     }
 
     @Test
-    void newcomersThatMustWaitDoNotKeepOutOneThatNeedNot() {
+    void twoNewcomersTakeTheVotesOfTheirOwnZones() {
         start();
         group.machine(1).kill();
         load();
         List.of(3, 5).forEach(id -> group.machine(id).start());
         group.want(List.of(3, 5, 4));
         load();
-        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(0, 2);
+        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(3, 5);
 
         group.machine(4).start();
         group.awaitHealth();
