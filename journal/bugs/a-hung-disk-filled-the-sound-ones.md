@@ -11,7 +11,7 @@ And a replica whose write had failed demanded room before it opened its folder, 
 **Fix.**
 
 - A follower that is behind, and has got no further for ten seconds, counts as down. A snapshot whose parts are queueing counts as progress.
-- The log that is kept for others is at most a quarter of the disk's free space, as measured when each segment begins. With ten such replicas on a disk, they leave over a quarter of its room.
+- Once a disk is seven eighths full, the log that is kept for others is at most a quarter of its free space, as measured when each segment begins.
 - A replica that fails and is short of room deletes the segments that its checkpoint covers.
 - A forgotten follower is then offered a snapshot every 30 s. It begins none while a write of the last one hangs, or each would have cost it a thread and 8 MiB.
 
@@ -23,3 +23,6 @@ And a replica whose write had failed demanded room before it opened its folder, 
 **Cost.** A follower that stalls for over ten seconds, and falls more than 128 MiB behind, needs a snapshot. A process that starts on a full disk deletes nothing, since it remembers no index.
 
 **Test.** `SmallDisksTest`, with one case for each of the three causes. On real processes, a sound disk now held 399 MiB at most.
+
+**What the first fix broke.** It kept only a quarter of the free space on any disk. In an independent test a refill over 40 Mbit/s began its fifth snapshot after 163 s, while 227 MiB of the sound disks' 1 GiB stayed free. 0.6.0 refilled in 85 s.
+That limit now applies only to a disk that is seven eighths full, which is just before it counts as nearly full. The test is `aFollowerThatIsCatchingUpIsKeptTheLogThatFits`.

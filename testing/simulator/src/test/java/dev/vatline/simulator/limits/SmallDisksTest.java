@@ -73,6 +73,27 @@ class SmallDisksTest {
         heal();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aFollowerThatIsCatchingUpIsKeptTheLogThatFits(long seed) {
+        start(seed);
+        victim.crash();
+        sound.forEach(node -> node.leaveRoom(90 << 20));
+        depot.stock(4 * ROWS_BYTES, PATIENCE);
+        var _ = world.network()
+                .narrow(sound.stream().map(SimulatedNode::host).toList(), victim.host(), 500_000, 128_000);
+        victim.restart();
+        world.run(Duration.ofSeconds(2));
+        for (int round = 0; round < 72; round++) {
+            depot.stock(ROWS_BYTES, PATIENCE);
+        }
+
+        assertThat(sound)
+                .flatMap(SimulatedNode::replicas)
+                .filteredOn(replica -> replica.logBytes() > 15 << 20)
+                .hasSize(2 * world.kernelIds().size());
+    }
+
     private void start(long seed) {
         depot = new Depot(seed, World.plan().regions("east"));
         world = depot.world;
