@@ -65,6 +65,21 @@ The kernel reads the lane from the request, so clients of 0.6.0 are covered too.
 - A reference from another vat, from a result, or from before a `renewService` has no order with a result of `service` that has not settled. Two promises of an ordinary vat have none either.
 - A `lookup` after a break gives a whole reference, and a client's breaks end with its process. No node can tell that `lookup` from a renewal.
 
+## What an independent test of this design found
+
+| Find, on real nodes | Cause | What was done |
+|---|---|---|
+| A turn that passed one lane to 25,000 new objects, which 0.6.0 ran in seconds, ended the node. One that passed it to 40,000 old objects failed with `ValueTooLarge`. | Each send searched all of the turn's acts, and each target cost three more of the turn's 100,000 acts | The new objects are in a set, and so are the lanes that the turn has mended. A turn sends at most 100 empty messages, and the last stands for all further targets. |
+| `abandon --renew` left a vat's lane broken for ever | The survey looked only for stranded references, and the break was in a failed promise or beside a label | The survey counts those lanes, and its last round renews them. A failed promise loses its label. |
+| A break from before the raise to version 7 ended when the vat let go after it | Only a new note held its entry | An old note takes its hold when the entry would go. |
+| A refusal on a `lookup`, or on a lane in a result, may leave the next `service` whole | A client flushes only results of `service`, and a vat cannot tell that an unsettled promise is a lane | It is open. The manual says so, and `BrokenLanesTest.aClientThatWasRefusedOnALookup*` shows it. |
+
+The hold is no longer exact past the 99th target. It can end early if one of those targets takes its message late, as a stopped object does. To drop the holds that do not fit was rejected, since that loses the order with no fault. A turn still pays one act for each lane that it passes to its own objects, and five for each lane in a result.
+
+Lanes are renewed in the last survey, and ask for no other. Otherwise a vat that keeps calling a lost service would keep the command from ending. So a break that a vat notes after that survey needs another run.
+
+The tests are `UnsettledLanesTest` with `ARGUMENT_AMONG_MANY`, `AbandonedLanesTest.anOperatorRenews*` and `BrokenLanesTest.aRefusalFromBeforeTheRaise*`.
+
 ## The random runs
 
 `LaneAskingTraffic` has two vats get their lane in seven ways, and a named client ask anew for each call, with no waiting and no keeping. The service fills, moves and is paused under bursts. It runs in every random run that has lanes and no loss or backup, and on its own in `LaneAskingRunsTest`.

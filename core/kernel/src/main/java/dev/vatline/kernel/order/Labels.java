@@ -6,6 +6,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
@@ -75,6 +76,29 @@ public final class Labels {
         }
         if (bearer.label != null) {
             setBreak(vat, bearer, failure, holds);
+        }
+    }
+
+    /** Has a break from before version 7 hold its entry, once nothing else does. Returns whether there was one. */
+    boolean holdOldBreak(long vat, Entry entry) {
+        if (entry.label == null || entry.labelBreak == null || !entry.isUsable() || store.version() < Versions.V7) {
+            return false;
+        }
+        setBreak(vat, Objects.requireNonNull(entries.edit(vat, entry.handle.name)), entry.labelBreak, true);
+        return true;
+    }
+
+    /** Whether an entry is of a lane that an abandoned kernel has broken. Its vat may have yet to hear that its request failed. */
+    static boolean isBrokenByLoss(Entry entry) {
+        Outcome.Failure why = entry.outcome instanceof Outcome.Failure failure ? failure : entry.labelBreak;
+        return entry.label != null && entry.isUsable() && why != null && Errors.isOfLoss(why);
+    }
+
+    /** Follows an operator's renewal. A failed promise cannot be mended, so its vat must ask anew. */
+    void forgetIfFailed(long vat, long name) {
+        Entry entry = entries.edit(vat, name);
+        if (entry != null && entry.outcome instanceof Outcome.Failure) {
+            remove(vat, entry);
         }
     }
 

@@ -46,7 +46,7 @@ public sealed interface Repair {
     /** Breaks a reference if it still follows a position that is lost or stranded. */
     record Strand(long holder, long name, long position) implements Repair {}
 
-    /** Lets calls run again on a reference that followed such a position. */
+    /** Lets calls run again on a reference that followed such a position, or on a lane that a loss has broken. */
     record Renew(long holder, long name) implements Repair {}
 
     /** Forgets a stranded position that nothing names. */

@@ -134,6 +134,7 @@ public final class Repairing {
                 Entry entry = protocol.clists.peek(holder, name);
                 if (entry != null && entry.isUsable()) {
                     protocol.sending.renew(holder, name);
+                    protocol.clists.labels.forgetIfFailed(holder, name);
                 }
                 protocol.exports.takeStranded(holder, name);
             }

@@ -104,6 +104,9 @@ public final class Retirement {
             return false;
         }
         Entry entry = clists.peek(key.major(), key.minor());
+        if (entry != null && entry.mentions == 0 && clists.labels.holdOldBreak(key.major(), entry)) {
+            return true;
+        }
         if (entry != null && entry.mentions == 0 && lingers(key.major()) && isLink(entry) && clists.drops.isSpent()) {
             putOff(key);
         } else if (entry != null && entry.mentions == 0) {

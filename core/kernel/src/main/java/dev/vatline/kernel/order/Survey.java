@@ -52,7 +52,7 @@ public final class Survey extends Tally {
      * @param repairs by kernel, in the order in which they must be made
      * @param lastBatches by kernel, for its first {@link Repair.Batch}
      * @param isLast false if another survey must follow these repairs
-     * @param strandedReferences how many references to surviving objects are broken, and stay so
+     * @param strandedReferences how many lanes, and references to surviving objects, are broken, and stay so
      * @param keptEntries the broken promises' entries that must stay for now, each as the repair that a later survey gives
      * @param hasLostRequests whether a survivor has yet to finish a request whose key an abandoned kernel may have kept
      * @param hasLostCallers whether one has yet to settle a result whose key a lost session may have kept
@@ -73,6 +73,17 @@ public final class Survey extends Tally {
 
         static Pin unpack(long[] it) {
             return new Pin((int) it[0], it[1], it[2] == 1, new Repair.Unpin(it[3], it[4]));
+        }
+    }
+
+    /** A vat's lane that a loss has broken. Only a pinned entry has a ticket here. */
+    private record LostLane(int kernel, long ticket, Repair.Renew repair) {
+        long[] pack() {
+            return new long[] {kernel, ticket, repair.holder(), repair.name()};
+        }
+
+        static LostLane unpack(long[] it) {
+            return new LostLane((int) it[0], it[1], new Repair.Renew(it[2], it[3]));
         }
     }
 
@@ -111,6 +122,7 @@ public final class Survey extends Tally {
 
     private final PagedRecords<Grip> grips;
     private final PagedRecords<Pin> pins;
+    private final PagedRecords<LostLane> lostLanes;
     private final PagedRecords<Grip> routes;
 
     /** Each object, with each home that a handle has for it. Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
@@ -161,6 +173,7 @@ public final class Survey extends Tally {
         super(pages, false);
         this.lists = lists;
         pins = new PagedRecords<>(pages, Pin::pack, Pin::unpack);
+        lostLanes = new PagedRecords<>(pages, LostLane::pack, LostLane::unpack);
         this.abandoned = abandoned;
         answers = new AnswerSurvey(pages);
         paths = new PathSurvey(abandoned, pages);
@@ -303,6 +316,10 @@ public final class Survey extends Tally {
         // A vat that moves meanwhile misses its renewal, which only another survey can show.
         boolean hasRenewed =
                 renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
+        // These ask for no further survey, since a caller can break a lane again at once.
+        stranded += lostLanes.stream()
+                .mapToLong(lane -> review(lane, renews && isLast && !hasRenewed) ? 1 : 0)
+                .sum();
         return new Findings(
                 repairs,
                 lastBatches,
@@ -401,6 +418,10 @@ public final class Survey extends Tally {
         boolean mayBeStranded = Names.kind(handle.name) == Names.Kind.OBJECT && handle.followed().length > 0;
         if (entry.isUsable() && (isStranded || mayBeStranded)) {
             grips.add(new Grip(kernel, key.major(), handle, isStranded));
+        }
+        if (!isStranded && !abandoned.isEmpty() && Labels.isBrokenByLoss(entry)) {
+            long ticket = entry.isPinned ? entry.ticket : Names.NONE;
+            lostLanes.add(new LostLane(kernel, ticket, new Repair.Renew(key.major(), handle.name)));
         }
     }
 
@@ -693,6 +714,15 @@ public final class Survey extends Tally {
             add(grip.kernel(), new Repair.Strand(grip.holder(), grip.name(), stranded.getAsLong()));
         }
         return true;
+    }
+
+    /** Returns whether the lane stays broken. It does while new calls could overtake one that may still run. */
+    private boolean review(LostLane lane, boolean renews) {
+        if (!renews || (lane.ticket != Names.NONE && paths.hasCalls(lane.ticket))) {
+            return true;
+        }
+        add(lane.kernel, lane.repair);
+        return false;
     }
 
     private static int kernelIn(PagedNumbers kernels, long name) {

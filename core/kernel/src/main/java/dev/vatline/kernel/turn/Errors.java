@@ -103,6 +103,12 @@ public final class Errors {
                 "calls on this reference had to follow something that was lost with an abandoned kernel: renew it, or let it go");
     }
 
+    /** Whether a failure is that of a call which was lost or stranded with an abandoned kernel. */
+    public static boolean isOfLoss(Outcome.Failure failure) {
+        return failure.type().equals(outcomeLost().type())
+                || failure.type().equals(stranded().type());
+    }
+
     /** The directory then chooses another target for the move. */
     public static Outcome.Failure targetIsRetiring(int kernel) {
         return moveFailed("kernel " + kernel + " is being retired");

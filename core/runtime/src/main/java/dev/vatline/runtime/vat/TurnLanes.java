@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -41,10 +42,15 @@ final class TurnLanes {
     /** Goes to an own object behind a message that has a lane. Release 0.6.0 refuses it, which shows as well that it has arrived. */
     private static final Value PASSED = Values.message("service.passed", List.of(), NamesOnly.SCOPE);
 
+    /** Each of these messages costs a turn three of its acts. So the last one stands for all further targets, which share its inbox. */
+    private static final int MOST_PASSED = 100;
+
     private final TurnScope scope;
     private final List<Act> acts;
     private Map<LaneName, NameHandle> given = Map.of();
     private Set<Long> asked = Set.of();
+    private Set<Long> mended = Set.of();
+    private int actsSearched;
 
     TurnLanes(TurnScope scope, List<Act> acts) {
         this.scope = scope;
@@ -79,13 +85,20 @@ final class TurnLanes {
         return reference;
     }
 
-    /** Whether this turn has called {@code renew} on it. */
+    /** Whether this turn has called {@code renew} on it. No budget stops this, so it looks at each act only once. */
     private boolean isMended(long lane) {
-        return acts.stream()
-                .anyMatch(act -> act instanceof Act.Renew(long name)
-                        && (name == lane
-                                || new Outcome.Reference(lane)
-                                        .equals(scope.delivery().settled(name))));
+        if (actsSearched == 0) {
+            mended = new HashSet<>();
+        }
+        for (; actsSearched < acts.size(); actsSearched++) {
+            if (acts.get(actsSearched) instanceof Act.Renew(long name)) {
+                mended.add(name);
+                if (scope.delivery().settled(name) instanceof Outcome.Reference(long object)) {
+                    mended.add(object);
+                }
+            }
+        }
+        return mended.contains(lane);
     }
 
     /** Adds the last of a turn's sends. A service's own labels are those of its receipts. */
@@ -122,14 +135,20 @@ final class TurnLanes {
      * request would give a promise whose calls have no order with those on the copy.
      */
     private void holdPassed(List<Act> own, Outcome outcome) {
-        Map<Long, Set<Long>> byOwnTarget = new LinkedHashMap<>();
+        SequencedMap<Long, Set<Long>> byOwnTarget = new LinkedHashMap<>();
         Set<Long> resolved = lanesIn(outcome.references());
+        Set<Long> made = new HashSet<>();
         for (Act act : own) {
-            if (act instanceof Act.Resolve resolve) {
+            if (act instanceof Act.MakeObject(long object)) {
+                made.add(object);
+            } else if (act instanceof Act.Resolve resolve) {
                 resolved.addAll(lanesIn(resolve.outcome().references()));
             } else if (act instanceof Act.Send(long target, Value message, long _) && message.references().length > 0) {
                 Set<Long> lanes = lanesIn(message.references());
-                if (!lanes.isEmpty() && isOwn(target, own)) {
+                if (!lanes.isEmpty() && isOwn(target, made)) {
+                    if (byOwnTarget.size() == MOST_PASSED && !byOwnTarget.containsKey(target)) {
+                        byOwnTarget.put(target, byOwnTarget.pollLastEntry().getValue());
+                    }
                     byOwnTarget
                             .computeIfAbsent(target, _ -> new LinkedHashSet<>())
                             .addAll(lanes);
@@ -147,14 +166,14 @@ final class TurnLanes {
         resolved.forEach(lane -> holdUntil(promiseFor(promiseFor(lane)), lane));
     }
 
-    private boolean isOwn(long target, List<Act> own) {
+    private boolean isOwn(long target, Set<Long> made) {
         long object =
                 Names.isPromise(target) && scope.delivery().settled(target) instanceof Outcome.Reference(long value)
                         ? value
                         : target;
         return Names.kind(object) == Names.Kind.OBJECT
                 && !Names.isHost(object)
-                && (scope.delivery().isInVat(object) || own.contains(new Act.MakeObject(object)));
+                && (made.contains(object) || scope.delivery().isInVat(object));
     }
 
     /** A settled promise travels with its value, so those are searched too. */

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service is lost with the south while a vat's calls and their flush are on their way to it. */
@@ -70,7 +71,7 @@ class AbandonedLanesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aVatThatRenewsItsLaneReachesTheServiceThatReplacesIt(boolean hadItsLane) {
-        create("south");
+        create(name, "south");
         Caller caller = client.await(client.create(
                 site.nameInShard(1),
                 Caller.class,
@@ -83,7 +84,7 @@ class AbandonedLanesTest {
         site.world.run(Duration.ofSeconds(1));
         site.abandonTheSouth();
         assertThat(site.failureOf(lost)).isEqualTo("Abandoned");
-        create("east");
+        create(name, "east");
 
         assertThat(site.failureOf(caller.insist(1))).isEqualTo("Abandoned");
         assertThat(client.await(caller.insist(2))).isEqualTo(7);
@@ -92,7 +93,38 @@ class AbandonedLanesTest {
         assertThat(site.world.allRows(0)).noneMatch(row -> row.key()[0] == Space.LABELS.code());
     }
 
-    private void create(String region) {
+    @ParameterizedTest
+    @CsvSource({"east, false", "east, true", "south, false", "south, true"})
+    void anOperatorRenewsALaneThatTheLossBroke(String regionOfService, boolean isKept) {
+        String service = site.nameInShard(2);
+        create(service, regionOfService);
+        Caller caller = client.await(client.create(
+                site.nameInShard(1),
+                Caller.class,
+                Blueprint.of(Insister.class, service).onKernel(0)));
+        boolean isServiceLost = regionOfService.equals("south");
+        if (isServiceLost) {
+            client.await(caller.insist(1));
+        }
+        site.world.isolate("south");
+        Promise<Integer> lost = caller.insist(1);
+        if (!isKept) {
+            client.await(caller.drop());
+        }
+        site.world.run(Duration.ofSeconds(1));
+        site.abandonTheSouth();
+        assertThat(site.failureOf(lost)).isEqualTo("Abandoned");
+        assertThat(site.repair().strandedReferences()).isOne();
+        if (isServiceLost) {
+            create(service, "east");
+        }
+
+        assertThat(site.tools.start().run(true).strandedReferences()).isZero();
+        site.world.run(Duration.ofSeconds(10));
+        assertThat(site.failureOf(caller.insist(1))).isEqualTo(isServiceLost && isKept ? "Abandoned" : "");
+    }
+
+    private void create(String name, String region) {
         client.await(client.frontDesk().createService(name, ServicePolicy.DEFAULT, Optional.of(region)));
         client.serve(name, Counter.class, Promise::of);
     }

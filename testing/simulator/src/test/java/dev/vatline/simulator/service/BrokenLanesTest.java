@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a caller's lane when it breaks, and of callers that never call {@code renewService}. At cluster version 6 a vat can also renew a lane by letting it go. */
 class BrokenLanesTest {
@@ -253,6 +254,37 @@ class BrokenLanesTest {
         serve();
 
         assertThatOnlyARenewalEnds("ServiceFull");
+    }
+
+    @Test
+    void aRefusalFromBeforeTheRaiseLastsWhenTheVatLetsGoAfterIt() {
+        start(plan().clusterVersion(Versions.V6), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        serve();
+        client.await(till.keep());
+        assertThat(failureOf(till.pay(0, 2, 0))).isEqualTo("ServiceFull");
+        world.settle();
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Raise(Versions.V7))))
+                .expect(AdminReply.Done.class);
+        world.runUntil(() -> world.kernel(0).version() == Versions.V7);
+        client.await(till.drop());
+
+        assertThatOnlyARenewalEnds("ServiceFull");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a client notes a break only for its calls on a result of service",
+            withExceptions = AssertionError.class)
+    void aClientThatWasRefusedOnALookupIsRefusedOnTheResultOfService() {
+        start(plan(), ServicePolicy.DEFAULT.withBacklogBytes(1));
+        Bank found = client.await(client.lookup(NAME, Bank.class));
+        var _ = found.pay(0, new byte[0]);
+        assertThat(failureOf(found.pay(1, new byte[0]))).isEqualTo("ServiceFull");
+        serve();
+        world.settle();
+
+        assertThat(failureOf(client.service(NAME, Bank.class, "").pay(2, new byte[0])))
+                .isEqualTo("ServiceFull");
     }
 
     @Test

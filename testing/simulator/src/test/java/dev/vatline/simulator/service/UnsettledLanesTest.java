@@ -7,6 +7,7 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Space;
@@ -37,6 +38,8 @@ class UnsettledLanesTest {
     /** How a vat's second object comes by the lane that its first has asked for. */
     enum Way {
         ARGUMENT,
+        /** The turn passes it to so many other objects that it has no room for a hold behind each. */
+        ARGUMENT_AMONG_MANY,
         INSIDE_A_RESULT,
         INSIDE_A_RESOLVED_PROMISE,
         AWAITED_RESULT,
@@ -50,7 +53,7 @@ class UnsettledLanesTest {
         Account account();
 
         /** Has its account make two calls, of which one gets its lane in this way. */
-        void payTwice(Way way, @Nullable Ledger given);
+        Promise<Void> payTwice(Way way, @Nullable Ledger given);
     }
 
     interface Desk extends Remote {
@@ -63,6 +66,8 @@ class UnsettledLanesTest {
         Promise<Void> book(Ledger lane);
 
         void askAndBook();
+
+        void ignore(Ledger lane);
 
         Promise<Void> bookBy(Promise<Slip> slip);
 
@@ -82,6 +87,9 @@ class UnsettledLanesTest {
         public Promise<Void> book(Ledger lane) {
             return lane.book(count, count++ == 0 ? this : null);
         }
+
+        @Override
+        public void ignore(Ledger lane) {}
 
         @Override
         public void askAndBook() {
@@ -131,17 +139,28 @@ class UnsettledLanesTest {
         }
 
         @Override
-        public void payTwice(Way way, @Nullable Ledger given) {
+        public Promise<Void> payTwice(Way way, @Nullable Ledger given) {
             Promise<Slip> slip = way == Way.INSIDE_A_RESULT ? clerk.slip() : null;
             Ledger result = way == Way.AWAITED_RESULT ? clerk.lane() : null;
             account.askAndBook();
             var _ = switch (way) {
                 case SETTLED_ARGUMENT -> account.book(given);
                 case ARGUMENT -> account.book(directory().service(NAME, Ledger.class, "ann"));
+                case ARGUMENT_AMONG_MANY -> bookAmongMany(directory().service(NAME, Ledger.class, "ann"));
                 case INSIDE_A_RESULT -> account.bookBy(slip);
                 case INSIDE_A_RESOLVED_PROMISE -> account.bookBy(slip());
                 case AWAITED_RESULT -> account.bookOnceSettled(result);
             };
+            return Promise.done();
+        }
+
+        private Promise<Void> bookAmongMany(Ledger lane) {
+            for (int i = 0; i < Limits.TURN_ACTS / 5; i++) {
+                export(Account.class, new Books()).ignore(lane);
+            }
+            Promise<Void> booked = account.book(lane);
+            export(Account.class, new Books()).ignore(lane);
+            return booked;
         }
 
         private Promise<Slip> slip() {
@@ -179,7 +198,7 @@ class UnsettledLanesTest {
         Hub hub = client.await(client.create("hub", Hub.class, Blueprint.of(Branch.class)));
         Ledger given = way == Way.SETTLED_ARGUMENT ? client.await(client.service(NAME, Ledger.class, "ann")) : null;
         SeparateLaneObjectsTest.holdCallsThatCarry(world, client.await(hub.account()));
-        hub.payTwice(way, given);
+        client.await(hub.payTwice(way, given));
         world.run(SECOND.multipliedBy(5));
 
         assertThat(booked).isEmpty();
