@@ -22,6 +22,10 @@ names in a blueprint. An upgrade that could not read such an order needs `--allo
 **What failed.** Counting every widened type in the check of a rollback refused `int` to `long`, which the shop of the tests rolls back. Only a decimal
 can never be read as its older type, so other values park only if they do not fit.
 
+At first it was enough that the arguments were of the right kinds. A second independent test then stopped an account with 1.5 for a `long`, and another with
+"2027-02-30" for a date, which no version can read. Now a call is parked only if it may also use what the later version added. Reading each value
+exactly was rejected, since a record's own constructor can refuse it too. A mistake still parks if it comes with something new, or if the method has a widened type.
+
 **Costs.** After a rollback, a client that still passes the newer version's arguments to such a method parks its object too.
 
 **Left.** A waiting call to a method that the older code lacks still fails, as the manual says, and the command does not warn of it.

@@ -17,6 +17,10 @@ The walk passes over an object that is emptied, or whose count is zero.
 **Costs.** Each run reads the cluster's references once. Emptying objects needs an administrator, so the command of any other token stops if a cycle holds an
 object in the round's vats.
 
+**A bug of that fix.** A second independent test found that the command failed now and then beside an archiver, before it had printed the round's name. A search gives
+way to each cut, and was repeated only if a leader had changed. The command now prints the name first, and repeats the search until its timeout. Skipping the search
+when no class has a migration would need a new request. So `--no-search` lets an operator run a round during a long backup, with a kernel down, or with a `deploy` token.
+
 **Left.** A search takes every object of a moving vat for alive, so a cycle in a vat that moves during the search can still be migrated.
 
 **Test.** `DroppedObjectsInRoundsTest`.

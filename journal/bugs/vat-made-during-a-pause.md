@@ -25,6 +25,15 @@ And a vat that was ordered beside another first waited through one more step, so
 **Costs.** It waits for cluster version 7. The builder's step saves the order until the constructor has run. A held order costs a host's turn every 750 ms.
 An unborn object is marked, so that one from before the raise, whose order nobody has, waits as before and is not lost.
 
-**Test.** `MadeDuringAPauseTest`.
+**Three bugs of that fix,** which a second independent test found before any release:
+- `abandon` lost a held order with its name's shard, and listed no failure: an account and its deposit vanished, though its creator and its kernel survived.
+  Undoing the fix would have brought back the hangs, and a copy in a row would have run the constructor with the operator as its caller. So the builder keeps
+  a copy in a step (`OrderCopies`), which the repairs wake and send to the heir. The shard has the copy dropped before it builds or cancels, so that no heir
+  revives an ended vat. That costs one round trip, after which the order is as exposed as any creation on its way. A move of a held order is lost with its shard.
+- An order whose kernel was abandoned was placed anew with no regard to its region. It now keeps its placement, or fails with `NoSuchPlace`.
+- About 1% of the ends of names that were created and ended repeatedly failed with `NoSuchVat`. A later end overwrote the note that an earlier one had cancelled an order.
+  It was checked only on a real node: nine timings in the simulator did not show it.
+
+**Tests.** `MadeDuringAPauseTest`, `HeldOrdersAfterALossTest`.
 
 Found by: an independent test, and a review of the design.

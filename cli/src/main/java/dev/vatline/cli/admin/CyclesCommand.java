@@ -6,6 +6,9 @@ import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.UnreachableObjects;
 import dev.vatline.node.diagnosis.Words;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -26,6 +29,8 @@ import picocli.CommandLine.Option;
             "3:There are some."
         })
 public final class CyclesCommand extends Diagnosis<Cycles> {
+    private static final Duration LONGEST_RETRY_PAUSE = Duration.ofSeconds(1);
+
     @Option(
             names = "--limit",
             paramLabel = "N",
@@ -41,10 +46,15 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
     private boolean isPartial;
 
     /** See {@link UnreachableObjects}. */
-    public static void collectBeforeRound(ClusterOptions cluster, String vats) {
+    public static void collectBeforeRound(ClusterOptions cluster, String vats, Duration patience) {
+        long startNanos = System.nanoTime();
         Operator operator = new Operator();
         operator.cluster = cluster;
-        UnreachableObjects.collectBeforeRound(operator.probe(), newSearch(), vats);
+        UnreachableObjects.collectBeforeRound(operator.probe(), newSearch(), vats, () -> {
+            // At random, so as not to keep step with an archiver or with another round.
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(LONGEST_RETRY_PAUSE.toNanos()));
+            return System.nanoTime() - startNanos < patience.toNanos();
+        });
     }
 
     private static Cycles.Search newSearch() {

@@ -65,6 +65,14 @@ final class EachCommand extends Connected {
             description = "In place of a call, run every migration that the vats' objects are due.")
     private boolean migrates;
 
+    // Lets a round run during a backup, while a kernel is down, or with a token that may not collect. Off, since a
+    // migration that calls or sets a timer could revive a dropped object.
+    @Option(
+            names = "--no-search",
+            description =
+                    "With --migrate, do not first collect cycles. Safe if no migration makes a call or sets a timer.")
+    private boolean skipsSearch;
+
     @Option(
             names = "--name",
             paramLabel = "ROUND",
@@ -97,11 +105,11 @@ final class EachCommand extends Connected {
         String round =
                 Objects.requireNonNullElse(name, "migrate-" + Instant.now().truncatedTo(ChronoUnit.MILLIS));
         open(client, round, vats);
-        if (migrates) {
-            CyclesCommand.collectBeforeRound(cluster(), vats);
-        }
         if (name == null) {
             System.err.println("If this is interrupted, repeat it with --name " + round);
+        }
+        if (migrates && !skipsSearch) {
+            CyclesCommand.collectBeforeRound(cluster(), vats, timeout());
         }
         RoundProgress progress = advance(client, round, Integer.parseInt(rate.replace("/s", "")));
         List<Straggler> stragglers = stragglers(client, round);

@@ -112,10 +112,12 @@ record Builder(
     /** The shard must have a paused vat's order before it hears that the vat was not made. */
     @Override
     public Remote constructedFor(Order order, Remote root, Promise<Remote> construction) {
-        return HeldOrders.isGivenBack(construction)
-                ? hosts.after(hosts.shardOf(order.name()).holdOrder(order, hosts.ownKernel()))
-                        .constructedAs(order.name(), root, construction)
-                : constructedAs(order.name(), root, construction);
+        if (!HeldOrders.isGivenBack(construction)) {
+            return constructedAs(order.name(), root, construction);
+        }
+        DirectoryJob.copies(new Parts(hosts)).keep(order);
+        return hosts.after(hosts.shardOf(order.name()).holdOrder(order, hosts.ownKernel()))
+                .constructedAs(order.name(), root, construction);
     }
 
     /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */

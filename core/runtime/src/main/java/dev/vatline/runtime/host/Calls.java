@@ -120,6 +120,18 @@ interface Calls {
         Promise<Void> holdOrder(Order order, int kernel);
     }
 
+    /** From cluster version 7. */
+    interface OfOrderCopies {
+        /** At the kernel that gave the order back. */
+        Promise<Void> dropOrderCopy(String name);
+
+        /** At every kernel. */
+        Promise<List<String>> relistOrders(List<Integer> heirs, String from);
+
+        /** At the heir of the name's shard. */
+        Promise<List<String>> inheritOrder(Order order, int keeper);
+    }
+
     /** At the name's shard. */
     interface OfServiceNames {
         Promise<Void> addService(Order order);

@@ -16,11 +16,13 @@ record DirectoryJob(
         Table<String, String> neighbours,
         Table<String, HeldOrders.Held> heldOrders,
         Table<String, HeldOrders.QueuedEnd> queuedEnds,
+        Table<String, OrderCopies.Copy> orderCopies,
         Table<String, Boolean> services,
         Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
             new Parts.Maker<>(HeldOrders.class, parts -> shard(parts).held()),
+            new Parts.Maker<>(OrderCopies.class, DirectoryJob::copies),
             new Parts.Maker<>(Whereabouts.class, parts -> new Whereabouts(parts.hosts)),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
@@ -32,6 +34,11 @@ record DirectoryJob(
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Shard(
                 job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldOrders, job.queuedEnds, parts.hosts);
+    }
+
+    static OrderCopies copies(Parts parts) {
+        DirectoryJob job = parts.of(DirectoryJob.class);
+        return new OrderCopies(job.orderCopies, job.services, shard(parts), parts.hosts);
     }
 
     private static Neighbours neighbourhood(Parts parts) {

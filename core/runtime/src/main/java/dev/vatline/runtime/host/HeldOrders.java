@@ -1,9 +1,11 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.runtime.Topology;
@@ -26,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldOrders(Table<String, Held> orders, Table<String, QueuedEnd> ends, Shard shard, Hosts hosts)
         implements Calls.OfHeldOrders, Steps.OfHeldOrders {
-    /** @param kernel where the vat is to be made */
-    record Held(Order order, int kernel) {}
+    /**
+     * @param kernel where the vat is to be made
+     * @param keeper the kernel that has it among its {@link OrderCopies}
+     */
+    record Held(Order order, int kernel, int keeper) {}
 
     record QueuedEnd(Promise<Void> result, Reach reach, boolean hasCancelled) {}
 
@@ -54,9 +59,25 @@ record HeldOrders(Table<String, Held> orders, Table<String, QueuedEnd> ends, Sha
     public Promise<Void> holdOrder(Order order, int kernel) {
         Shard.Listing vat = shard.vats().get(order.name());
         if (vat != null && !shard.isBuilt(vat.root())) {
-            orders.put(order.name(), new Held(order, kernel));
+            orders.put(order.name(), new Held(order, kernel, kernel));
         }
         return Promise.done();
+    }
+
+    /** Takes a free name for an order that a lost shard held. */
+    void inherit(Order order, int keeper) {
+        orders.put(order.name(), new Held(order, keeper, keeper));
+        Deferred<Remote> root = CurrentTurn.get().newPromise();
+        shard.vats()
+                .put(
+                        order.name(),
+                        new Shard.Listing(
+                                root.promise(),
+                                order.program(),
+                                order.className(),
+                                Optional.of(Relocation.Tie.UNKNOWN),
+                                Optional.empty()));
+        root.resolver().forward(Promise.of(lookLater(order.name())));
     }
 
     /** Follows the failure of a building, and returns whether its order is to be tried again. */
@@ -78,25 +99,37 @@ record HeldOrders(Table<String, Held> orders, Table<String, QueuedEnd> ends, Sha
 
     @Override
     public Remote buildOrHold(String name) {
-        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
-        QueuedEnd end = waitingEnd(name, vat);
-        if (end != null) {
-            ends.put(name, new QueuedEnd(end.result, end.reach, true));
-            orders.remove(name);
-            return shard.registered(name, Promise.failed(Outcomes.toFailure(Errors.vatEnded())));
-        } else if (hosts.topology().isPaused(name)) {
+        if (hosts.topology().isRepairing()
+                || (hosts.topology().isPaused(name) && kernelOf(name).isPresent())) {
             return lookLater(name);
         }
+        int keeper = Objects.requireNonNull(orders.get(name)).keeper;
+        return hosts.after(hosts.at(keeper).dropOrderCopy(name)).buildOrCancel(name);
+    }
+
+    /** The copy is gone by now, so that no heir can revive an order that has been cancelled or carried out. */
+    @Override
+    public Remote buildOrCancel(String name) {
         Held held = Objects.requireNonNull(orders.get(name));
         orders.remove(name);
-        Remote built = hosts.at(kernelOf(held)).build(held.order);
+        QueuedEnd end = waitingEnd(name, shard.listing(name, Reach.UNLIMITED));
+        if (end != null) {
+            ends.put(name, new QueuedEnd(end.result, end.reach, true));
+            return shard.registered(name, Promise.failed(Outcomes.toFailure(Errors.vatEnded())));
+        }
+        Promise<Integer> place = placeOf(held);
+        if (!place.succeeded()) {
+            return shard.registered(name, Promise.failed(place.failure().orElseThrow()));
+        }
+        Remote built = hosts.at(place.get()).build(held.order);
         return hosts.after(built).registered(name, Promise.of(built));
     }
 
     /** Notes an end that waits in its name's queue, so that it cancels any order that is held ahead of it. */
     Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach) {
         if (areKept(hosts.topology())) {
-            ends.put(name, new QueuedEnd(result, reach, false));
+            QueuedEnd earlier = ends.get(name);
+            ends.put(name, new QueuedEnd(result, reach, earlier != null && earlier.hasCancelled));
         }
         return result;
     }
@@ -145,15 +178,18 @@ record HeldOrders(Table<String, Held> orders, Table<String, QueuedEnd> ends, Sha
                 : hosts.after(queued).located(queued);
     }
 
-    /** Where a name's vat is to be made, if its order is held and is not about to be cancelled. */
+    /** Where a name's vat is to be made, if its order is held and is not about to be cancelled or to fail. */
     Optional<Integer> kernelOf(String name) {
         return Optional.ofNullable(orders.get(name))
                 .filter(_ -> waitingEnd(name, shard.listing(name, Reach.UNLIMITED)) == null)
-                .map(this::kernelOf);
+                .map(this::placeOf)
+                .filter(Promise::succeeded)
+                .map(Promise::get);
     }
 
     void move(String name, int kernel) {
-        orders.put(name, new Held(Objects.requireNonNull(orders.get(name)).order, kernel));
+        Held held = Objects.requireNonNull(orders.get(name));
+        orders.put(name, new Held(held.order, kernel, held.keeper));
     }
 
     private Optional<Promise<List<Directory.Entry>>> entryOf(String name) {
@@ -162,11 +198,18 @@ record HeldOrders(Table<String, Held> orders, Table<String, QueuedEnd> ends, Sha
                         shard.entry(name, shard.listing(name, Reach.UNLIMITED).in(kernel)))));
     }
 
-    /** Its kernel may have retired, or been abandoned, during the pause. */
-    private int kernelOf(Held held) {
-        return hosts.topology().isAbandoned(held.kernel)
-                ? hosts.chooseKernel(held.order.name(), Optional.empty(), Optional.empty())
-                : hosts.topology().destinationOf(held.kernel);
+    /** Its kernel may have retired, or been abandoned, during the pause. It fails if no other kernel is where the order asks. */
+    private Promise<Integer> placeOf(Held held) {
+        if (!hosts.topology().isAbandoned(held.kernel)) {
+            return Promise.of(hosts.topology().destinationOf(held.kernel));
+        }
+        Order order = held.order;
+        Optional<Integer> number = order.beside().isPresent() ? Optional.of(held.kernel) : order.kernel();
+        try {
+            return Promise.of(hosts.chooseKernel(order.name(), number, order.region()));
+        } catch (Refusals.NoSuchPlace refusal) {
+            return Promise.failed(hosts.failureOf(refusal));
+        }
     }
 
     /** An end that has not been answered is behind whatever is being built. */

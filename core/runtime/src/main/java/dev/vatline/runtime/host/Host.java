@@ -15,6 +15,7 @@ interface Host
                 Calls.OfCreationSearch,
                 Calls.OfCreationsUnderWay,
                 Calls.OfHeldOrders,
+                Calls.OfOrderCopies,
                 Calls.OfServiceNames,
                 Calls.OfOldLanes,
                 Calls.OfWhereabouts,

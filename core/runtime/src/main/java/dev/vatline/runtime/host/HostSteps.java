@@ -11,6 +11,7 @@ interface HostSteps
                 Steps.OfCreationsUnderWay,
                 Steps.OfPatience,
                 Steps.OfHeldOrders,
+                Steps.OfOrderCopies,
                 Steps.OfServiceNames,
                 Steps.OfOldLanes,
                 Steps.OfWhereabouts,

@@ -91,6 +91,9 @@ record Relisting(
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
         parts.addAll(topics.relist(heirs));
+        if (HeldOrders.areKept(hosts.topology())) {
+            parts.add(self.relistOrders(heirs, ""));
+        }
         // These list nothing. A link tells of its skipped positions only with a frame, and calls may wait for one of
         // those.
         parts.addAll(hosts.askEveryKernel(host -> host.relistVats(heirs, PAST_EVERY_VAT)));

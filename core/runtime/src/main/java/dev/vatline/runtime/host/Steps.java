@@ -76,8 +76,14 @@ interface Steps {
     }
 
     /** From cluster version 7. */
+    interface OfOrderCopies {
+        Promise<List<String>> passOrderOn(Order order, Promise<Integer> heir);
+    }
+
     interface OfHeldOrders {
         Remote buildOrHold(String name);
+
+        Remote buildOrCancel(String name);
 
         Promise<List<Directory.Entry>> describeOrWait(String name, Promise<List<Directory.Entry>> queued);
 

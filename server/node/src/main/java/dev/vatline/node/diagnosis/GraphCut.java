@@ -30,6 +30,15 @@ final class GraphCut implements AutoCloseable {
         }
     }
 
+    /** A kernel has refused a step, as it does when the search must give way to a backup or to an archiver's cut. */
+    static final class GaveWay extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        GaveWay(int kernel, String reason) {
+            super("kernel " + kernel + ": " + Labels.printable(reason));
+        }
+    }
+
     private final Probe probe;
     private final long id;
     private final Map<Integer, Integer> terms;
@@ -177,8 +186,7 @@ final class GraphCut implements AutoCloseable {
     private static AdminReply.Scanned expect(int kernel, AdminReply reply) {
         return switch (reply) {
             case AdminReply.Scanned part -> part;
-            case AdminReply.Refused(String reason) ->
-                throw new IllegalStateException("kernel " + kernel + ": " + Labels.printable(reason));
+            case AdminReply.Refused(String reason) -> throw new GaveWay(kernel, reason);
             default -> throw new IllegalStateException("every kernel must answer, and kernel " + kernel + " does not");
         };
     }

@@ -7,6 +7,7 @@ import dev.vatline.runtime.Grant;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /** A round that migrates gives a turn to objects that nobody calls. So those that nothing can reach must go first, or it could revive them. */
 public final class UnreachableObjects {
@@ -17,9 +18,24 @@ public final class UnreachableObjects {
      * an object in the round's vats.
      *
      * @param vats a name, or a prefix that ends in a star
+     * @param waitsToRetry follows a search that gave way to another cut. It waits a little, or returns false to give up.
      * @throws IllegalStateException if some may be left there
      */
-    public static void collectBeforeRound(Probe probe, Cycles.Search search, String vats) {
+    public static void collectBeforeRound(
+            Probe probe, Cycles.Search search, String vats, BooleanSupplier waitsToRetry) {
+        for (long random = search.random(); ; random++) {
+            try {
+                collect(probe, new Cycles.Search(random, search.heapBytes(), search.folder()), vats);
+                return;
+            } catch (GraphCut.GaveWay failure) {
+                if (!waitsToRetry.getAsBoolean()) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private static void collect(Probe probe, Cycles.Search search, String vats) {
         try (GraphCut cut = GraphCut.read(probe, search)) {
             if (!probe.silentKernels().isEmpty()) {
                 throw new IllegalStateException("kernels " + probe.silentKernels()

@@ -8,6 +8,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.UnreachableObjects;
@@ -61,6 +62,7 @@ class DroppedObjectsInRoundsTest {
 
     private App app;
     private Bank bank;
+    private int retries;
 
     @BeforeEach
     void deploy(@TempDir Path builds) {
@@ -107,6 +109,20 @@ class DroppedObjectsInRoundsTest {
         assertThatThrownBy(() -> collect(deployer, "ba*")).hasMessageContaining("vatline cycles --collect");
     }
 
+    @Test
+    void aSearchThatGivesWayToAnotherCutIsRepeated() {
+        cancelACycle();
+        upgrade();
+        AdminClient operator = app.world.operator("east");
+        app.world.await(operator.ask(new AdminRequest.Copy(0, 7, AdminRequest.Copy.Step.PREPARE_MARKING)));
+
+        collect(operator, "bank");
+        migrate();
+
+        assertThat(retries).isPositive();
+        assertThat(paid()).isEqualTo("kept");
+    }
+
     private void cancelACycle() {
         app.client.await(bank.open("cancelled", 0, true));
         bank.cancel("cancelled");
@@ -122,7 +138,11 @@ class DroppedObjectsInRoundsTest {
         UnreachableObjects.collectBeforeRound(
                 new Probe(operator, app.world::await, (_, _) -> {}),
                 new Cycles.Search(app.world.random().nextLong(), 1 << 24),
-                vats);
+                vats,
+                () -> {
+                    app.world.run(Duration.ofSeconds(5));
+                    return ++retries < 20;
+                });
     }
 
     private void migrate() {

@@ -9,6 +9,8 @@ import dev.vatline.simulator.World;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +48,10 @@ class WaitingCallsAcrossChangesTest {
 
     interface Careless extends Remote {
         Promise<Void> credit(boolean wrong);
+    }
+
+    interface Untyped extends Remote {
+        Promise<Void> credit(Object cents, String day, Map<String, Long> fee);
     }
 
     interface Bank extends Remote {
@@ -160,6 +166,27 @@ class WaitingCallsAcrossChangesTest {
 
         app.rollBackParking();
         assertThat(app.rollBackTo(2).version()).isEqualTo(2);
+    }
+
+    @Test
+    void afterARollbackAMistakeThatUsesNothingNewFailsAndParksNothing() {
+        String fee = "record Fee(long c) { Fee { if (c < 0) throw new IllegalArgumentException(); } }";
+        String parameters = "long c, java.time.LocalDate day, Fee fee";
+        App app = start(PAYING.formatted(fee, parameters, "1, null, null"));
+        Account account = app.create("acct/ann", Account.class, 0);
+        app.upgrade(PAYING.formatted(fee, parameters + ", Optional<String> note", "1, null, null, Optional.empty()"));
+        app.rollBack();
+        Untyped untyped = Promise.of(account).as(Untyped.class);
+
+        for (Promise<Void> call : List.of(
+                untyped.credit(1.5, "2027-01-10", Map.of("c", 1L)),
+                untyped.credit(1L, "2027-02-30", Map.of("c", 1L)),
+                untyped.credit(1L, "2027-01-10", Map.of("c", -1L)))) {
+            app.world.run(Duration.ofSeconds(1));
+            assertThat(call.failure()).isPresent();
+        }
+        app.client.await(untyped.credit(1L, "2027-01-10", Map.of("c", 1L)));
+        assertThat(app.client.await(account.credits())).isOne();
     }
 
     private App start(String source) {
