@@ -33,7 +33,7 @@ The made-up next release, `testing/audit/next-release/version-8.patch`, does eac
 5. The release that drops the old reader puts a migration with a copy of it in the same place of `Migrations.ofKernels`. Backups and unfinished kernels need that.
 6. A new table of a host or a service is safe beside the last release, which ignores it. But that release also removes none of its rows.
 7. A kernel's header counts its spaces, and the last release refuses a longer one. So a new `Space` stays empty until its version.
-8. Save folders and a backup that the last release wrote at its newest version, as [was done](ending-version-four.md#saved-data) for 0.5.0.
+8. Save folders, a backup and an archive that the last release wrote at its newest version, as was done for [0.5.0](ending-version-four.md#saved-data) and [0.6.0](saved-data-of-version-six.md).
 
 The hellos, the refusals, the fetching of the map and its first two fields never change.
 

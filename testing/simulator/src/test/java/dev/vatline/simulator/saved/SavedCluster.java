@@ -19,6 +19,8 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.archive.Archiver;
+import dev.vatline.node.archive.FolderStore;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.diagnosis.Probe;
@@ -38,6 +40,7 @@ import dev.vatline.platform.Peer;
 import dev.vatline.runtime.VatRuntime;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.simulator.ProgramJars;
+import dev.vatline.simulator.SimulatedArchive;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Delays;
@@ -202,6 +205,20 @@ final class SavedCluster implements AutoCloseable {
 
     void backUp(Path folder, Instant now) {
         Backup.take(operator(), this::await, folder, random.nextLong(), now, (_, _, _) -> {});
+    }
+
+    /** It cuts every second, and seals as a {@link SimulatedArchive} does. */
+    Archiver archiver(Path folder, Instant start) {
+        Duration day = Duration.ofDays(1);
+        return new Archiver(
+                operator(),
+                this::await,
+                () -> timeline.nowNanos() / 1_000_000,
+                () -> start.plusNanos(timeline.nowNanos()).toEpochMilli(),
+                random.split(),
+                new Archiver.Target(new FolderStore(folder), SimulatedArchive::seal),
+                new Archiver.Schedule(Duration.ofSeconds(1), day, day, Archiver.Schedule.SEGMENT_BYTES),
+                new Archiver.Listener() {});
     }
 
     void run(Duration time) {

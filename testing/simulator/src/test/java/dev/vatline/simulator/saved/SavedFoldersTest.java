@@ -47,6 +47,9 @@ class SavedFoldersTest {
         "format-5-services, a706d92c58ed40b3deb5b0fe57ef9fe261d8c86949f6c6d7e8a3bad9fe3d21ac",
         "format-5-spread, 9d1cbe7688f3ed6e1be61742df2a040eb7968e088c47ca032b027a8cf50aa55b",
         "format-5-spread-backup, 154fc8f0cbb281ec8ac643e62597a3ad30f8238876bdaa44dffdd03d79661c2c",
+        "format-6-archive, 8d9f31c2da48cbd47d9598391bc2be4f6da4ce61a875094ba970682fcc9b7e81",
+        "format-6-backup, ffbb3489dae5c09ac076687131a27aea9a19c97a52bd646eccc5bbf937a67e81",
+        "format-6-topics, be568e4d084dc1538116ea4f46ebd1a941163a9ad103424f4173c529f100c207",
         "format-2-replicated, c42d04a13e94d83fdf2ac9ac37e37f979a9bdec9335ae84cd1b972c8f31afac5"
     })
     void areAsTheirReleaseWroteThem(String name, String digest) throws IOException, NoSuchAlgorithmException {
