@@ -23,4 +23,6 @@ It stays in use until the calls on it have been passed on. The table and its ste
 **What is left.** A request that had been sent to the lost kernel before `abandon` still fails, since that kernel may have acted on it. Lists, and commands about programs, topics and rounds, fail until the repairs end,
 and so does a creation in a kernel that has yet to fetch a program from a lost shard.
 
+**Elsewhere.** An independent test found that a kernel asked the lost shard once to follow a topic, and then never fed it. That request now waits for the heir too. It has no test of its own.
+
 **Test.** `WaitingForAnHeirTest`.

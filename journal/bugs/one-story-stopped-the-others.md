@@ -1,4 +1,8 @@
-# One story whose kernel was out of reach stopped all the others
+# One story whose kernel is out of reach stops all the others
+
+**This bug is open.** The fix below was built, in 46a21eac1, and then undone. An independent test let a story's kernel go down, moved the vat,
+and destroyed the vat's old kernel. The story kept 1 of 6 turns, where 0.6.0 keeps all, since the queues do not move with their vats. A stall
+is better than that loss. A next attempt could put a vat's queued turns back among its entries when it is handed over.
 
 Found by: an independent review of the design, in the simulator. The [runs with bystanders](../design/crossed-runs.md#bystanders) then met it in 26 of their first 80.
 
@@ -20,4 +24,4 @@ That vat passed its quota, and its next `emit` failed with `OverQuota`.
 
 **What failed.** The first version moved a failed page to the heir's queue, and sent the next page to the lost shard. It filed 250 turns in each rest of five seconds.
 
-**Tests.** `UnfiledTurnsTest`, and `BystanderRunsTest`, which fails if a late batch is not queued.
+**Test.** `StoryOutOfReachTest`, whose first case is expected to fail. The runs with bystanders demand stories only while no kernel is cut off.

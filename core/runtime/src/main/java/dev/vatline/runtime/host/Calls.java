@@ -75,8 +75,6 @@ interface Calls {
 
         Promise<Integer> locateFor(String name, Optional<Asker> asker);
 
-        Promise<Void> unregisterFor(String name, Reach reach, Optional<Asker> asker);
-
         Remote registerFor(
                 Order order,
                 boolean mayExist,

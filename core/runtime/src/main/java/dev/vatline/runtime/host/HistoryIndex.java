@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The one subscriber of the history's topic. It keeps each recorded turn at the shard of its story's key, until the retention ends.
@@ -41,6 +43,20 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
     private static final int PAGE_BYTES = 512 << 10;
 
     private static final int TURNS_AT_ONCE = 10;
+
+    /** Sends each entry to its key's shard. */
+    static Promise<Void> file(List<TopicEntry> entries, Hosts hosts) {
+        List<Promise<Void>> parts = entries.stream()
+                .collect(Collectors.groupingBy(
+                        entry -> hosts.topology().kernelOfName(storyOf(entry).key()),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(shard -> hosts.at(shard.getKey()).keepTurns(Batch.of(TurnNote.TOPIC, shard.getValue())))
+                .toList();
+        return hosts.after(parts).allKept(parts);
+    }
 
     @Override
     public Promise<Void> keepTurns(Batch batch) {
@@ -94,7 +110,7 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
         return ages.read(ages.all(), most).rows();
     }
 
-    static Requester.Story storyOf(TopicEntry entry) {
+    private static Requester.Story storyOf(TopicEntry entry) {
         return Objects.requireNonNull(Objects.requireNonNull(entry.requester()).story());
     }
 }

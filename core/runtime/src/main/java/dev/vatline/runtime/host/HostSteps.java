@@ -32,7 +32,6 @@ interface HostSteps
                 Steps.OfCallerSwitch,
                 Steps.OfSubscriptions,
                 Steps.OfTopicFeeder,
-                Steps.OfUnfiledTurns,
                 Steps.OfHistoryIndex,
                 Steps.OfRegistry,
                 Steps.OfRounds,

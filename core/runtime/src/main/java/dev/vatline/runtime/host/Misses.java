@@ -14,7 +14,8 @@ import java.util.Optional;
  * is a <em>miss</em>, and waits at the shard in its name's line. It fails once a {@linkplain CreationSearch search} has found no
  * creation under way. If a creation arrives first, the miss goes behind it, unless the miss is known to have been sent first.
  *
- * <p>A name has a line only while it is free. No creation waits for a line, and neither does a request that finds its vat. See
+ * <p>A name has a line only while it is free. No creation waits for a line, and neither does a request that finds its vat.
+ * Nor does an {@code end}, which could otherwise end a vat that was made after it was sent. See
  * journal/design/names-and-order.md.
  */
 record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, CreationSearch search, Hosts hosts)
@@ -27,8 +28,7 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
 
     enum Kind {
         FIND,
-        LOCATE,
-        END
+        LOCATE
     }
 
     record Miss(Kind kind, String name, String lane, Reach reach, Optional<Asker> asker) {
@@ -50,13 +50,6 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
         return shard.isFree(name)
                 ? typed(join(new Miss(Kind.LOCATE, name, "", Reach.UNLIMITED, asker)))
                 : shard.locate(name);
-    }
-
-    @Override
-    public Promise<Void> unregisterFor(String name, Reach reach, Optional<Asker> asker) {
-        return shard.isFree(name)
-                ? typed(join(new Miss(Kind.END, name, "", reach, asker)))
-                : shard.unregister(name, reach);
     }
 
     @Override
@@ -112,7 +105,6 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
         return switch (miss.kind) {
             case FIND -> later.findLaneNow(miss.name, miss.lane, miss.reach);
             case LOCATE -> shard.held().locateOrWait(miss.name, later.describeNow(miss.name));
-            case END -> shard.held().noteEnd(miss.name, later.unregisterBuilt(miss.name, miss.reach), miss.reach);
         };
     }
 

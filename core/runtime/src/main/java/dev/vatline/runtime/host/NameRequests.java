@@ -59,7 +59,7 @@ interface NameRequests {
 
         @Override
         public Promise<Void> unregister(String name, Reach reach) {
-            return hosts.awaitShardOf(name).unregisterFor(name, reach, asker());
+            return hosts.awaitShardOf(name).unregister(name, reach);
         }
 
         @Override

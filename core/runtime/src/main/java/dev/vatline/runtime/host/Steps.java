@@ -321,17 +321,6 @@ interface Steps {
         void batchRested(TopicFeeder.Sent sent);
     }
 
-    /** From cluster version 7. */
-    interface OfUnfiledTurns {
-        Promise<Void> queueUnlessKept(Promise<Void> kept);
-
-        void queuedBatchEnded(Promise<Void> kept);
-
-        void turnsAnswered(int kernel, List<Long> ids, Promise<Void> kept);
-
-        void sendTurns(int kernel);
-    }
-
     interface OfHistoryIndex {
         void sweepTurns();
     }

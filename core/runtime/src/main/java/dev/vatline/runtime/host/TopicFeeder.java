@@ -19,15 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Gives one kernel's entries to each subscriber's service, one batch at a time. A position moves only when its batch has been answered,
  * so a subscriber never gets an entry before all earlier ones. A vat can arrive before the list of subscribers by which its older
  * entries were deleted. Nothing is sent until that list is here, since a subscriber that it drops would get a gap.
  */
-record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts hosts)
-        implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
+record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.OfTopicFeeder, Steps.OfTopicFeeder {
     /** For each of a topic's subscribers, the id of its batch that is under way, or {@link #IDLE}. */
     record Readers(Map<String, Long> batches, long edition) {}
 
@@ -49,7 +47,7 @@ record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts ho
             readers = new Readers(new TreeMap<>(Map.of(HistoryIndex.NAME, IDLE)), 0);
         } else if (readers == null) {
             readers = new Readers(new TreeMap<>(), 0);
-            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel(), 0);
+            var _ = hosts.awaitShardOf(topic).followTopic(topic, hosts.ownKernel(), 0);
         }
         offer(topic, readers, Map.of());
     }
@@ -91,7 +89,7 @@ record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts ho
                 parts.add(hosts.at(heir)
                         .inheritTopic(
                                 topic.key(),
-                                new TreeSet<>(topic.value().batches.keySet()),
+                                Set.copyOf(topic.value().batches.keySet()),
                                 hosts.ownKernel(),
                                 topic.value().edition));
             }
@@ -129,7 +127,7 @@ record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts ho
         if (isAnyLeft) {
             hosts.at(hosts.ownKernel()).offerEntries(topic);
         } else if (isOutdated) {
-            var _ = hosts.shardOf(topic).followTopic(topic, hosts.ownKernel(), log.edition());
+            var _ = hosts.awaitShardOf(topic).followTopic(topic, hosts.ownKernel(), log.edition());
         }
         topics.put(topic, readers);
         boolean wakesHost = !isOutdated && readers.batches.containsValue(IDLE);
@@ -148,7 +146,7 @@ record TopicFeeder(Table<String, Readers> topics, UnfiledTurns unfiled, Hosts ho
 
     private Promise<?> deliver(String topic, String subscriber, List<TopicEntry> entries) {
         if (topic.equals(TurnNote.TOPIC)) {
-            return unfiled.file(entries);
+            return HistoryIndex.file(entries, hosts);
         }
         Batch batch = Batch.of(topic, entries);
         Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());

@@ -169,7 +169,12 @@ final class BystanderRun {
                 demand("an emit", vat.announce(topic, item));
                 require(world.runUntil(() -> news.contains(item), PATIENCE), "an entry was never read");
             }
-            case RECORD -> awaitStory(vat, freeName("story-"));
+            case RECORD -> {
+                // One story that is out of reach stops the others, as StoryOutOfReachTest shows.
+                if (stopped.isEmpty()) {
+                    awaitStory(vat, freeName("story-"));
+                }
+            }
             case MOVE -> demand("a move", move(free, name, anyOf(serving)));
             case LIST -> {
                 // A list asks every shard.

@@ -56,7 +56,9 @@ class NamesStormTest {
                     .toList();
             Use use = List.of(Use.values()).get(random.nextInt(Use.values().length));
             int lists = random.nextInt(20) == 0 ? 300 : 0;
-            uses.add(clerks.get(random.nextInt(CLERKS)).open(lists, "account-" + round, way, use));
+            // An end can pass another caller's creation.
+            Use later = use == Use.END ? Use.PAY : use;
+            uses.add(clerks.get(random.nextInt(CLERKS)).open(lists, "account-" + round, way, later));
             misses.add(way.getFirst().pass("missing-" + random.nextInt(5), List.of(), Use.PAY));
             earlyUses.add(way.getLast().useThenOpen("late-" + round, use));
             if (random.nextInt(10) == 0) {

@@ -2,7 +2,6 @@ package dev.vatline.simulator.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.oracle.Ablation;
 import dev.vatline.simulator.SimulationFailure;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -15,8 +14,8 @@ class BystanderRunsTest {
     /** {@code -Dseeds=N} runs more. */
     private static final int SEEDS = Integer.getInteger("seeds", 32);
 
-    /** Runs a seed, perhaps inside a copy of the project. */
-    public static final class Symptom implements LongFunction<String> {
+    /** Runs a seed. */
+    private static final class Symptom implements LongFunction<String> {
         @Override
         public String apply(long seed) {
             try {
@@ -32,17 +31,5 @@ class BystanderRunsTest {
     void bystandersGoOnWhileAKernelIsCutOffOrVatsArePaused() {
         assertThat(LongStream.rangeClosed(1, SEEDS).parallel().mapToObj(new Symptom()))
                 .containsOnly("");
-    }
-
-    @Test
-    void theRunsFailIfABatchOfTurnsWaitsForEveryShard() throws ReflectiveOperationException {
-        LongFunction<String> without = new Ablation(
-                        "dev.vatline.runtime.host.UnfiledTurns",
-                        "queueUnlessKept",
-                        code -> code.aload(1).areturn())
-                .copyOf(Symptom.class);
-
-        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(without).anyMatch(it -> it.contains("never filed")))
-                .isTrue();
     }
 }

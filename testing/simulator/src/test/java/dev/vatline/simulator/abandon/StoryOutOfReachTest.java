@@ -15,9 +15,10 @@ import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A vat in the east records more than its quota of turns, in two stories. The shard of one is in the south, which is cut off. */
-class UnfiledTurnsTest {
+class StoryOutOfReachTest {
     private static final int TURNS = 600;
 
     interface Till extends Remote {
@@ -60,6 +61,9 @@ class UnfiledTurnsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a kernel's one batch of turns waits for every shard",
+            withExceptions = AssertionError.class)
     void theOtherStoryIsFiledAndTheVatHasRoom() {
         assertThat(turnsOf(near)).isEqualTo(TURNS);
         assertThat(site.failureOf(till.announce())).isEmpty();
