@@ -14,12 +14,13 @@ The same could happen with one move. While a third voter was away, a newcomer go
 | Commit only in two zones, as with regions | Rejected. Nothing would be lost, but the zone's loss would still need an override. |
 | **Tell the log the zones** | Chosen. No format changes. |
 
-**Fix.** A newcomer replaces a leaver of its own zone, if there is one. So no zone gains a vote that it is not meant to have. While a group has only two voters, a newcomer in one of their zones gets a vote only from a leader in the other zone, which removes the leaver in its next step. A leaver that leads hands over first.
+**Fix.** A newcomer replaces a leaver of its own zone, if there is one. So no zone gains a vote that it is not meant to have. While a group has only two voters, a newcomer in one of their zones waits as a guest.
 
 **Cost.** A group whose third voter is away stays at two voters, where a move within a zone used to give it a third. That move could not end before, either.
-Between those two steps, one zone has two of three votes. If the leader is lost just then, that lasts until the third voter is back.
 
 **Tests.** `ZonesDuringMovesTest`, and `DrainsInTwoZonesTest` for whole clusters. Without the fix it fails for three replicas, for six and for the map.
 
-**What the first fix broke.** It had that newcomer wait as a guest until the third voter was back. An independent test drained an unwell node while another was down. The drained node then died, and the kernel stopped, though two sound nodes in two zones had all of it.
-A vote shared among three voters would leave no moment with two votes in a zone, but that form already marks an override. The test is `aMoveWithinAZonePassesOnItsOneVoteWhileAThirdVoterIsAway`.
+**What the fix costs.** An independent test drained an unwell node while another was down. The drained node then died, and the kernel needed an override, although its
+newcomer had a full copy. Release 0.6.0 went on. f3adc4a3a gave the newcomer a vote and removed the leaver in the next step, and was undone: if the leader is lost
+between those steps, one zone keeps two of three votes, and can lose confirmed calls. A vote shared among three voters would have no such moment, but that form already
+marks an override. `aMoveWithinAZonePassesOnItsOneVoteWhileAThirdVoterIsAway` is expected to fail.

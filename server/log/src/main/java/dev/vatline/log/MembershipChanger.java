@@ -67,9 +67,6 @@ final class MembershipChanger {
     private boolean hasAskedSuccessor;
     private long handOverNanos;
 
-    /** A leaver beside which this leader has given a newcomer of its zone a vote. It must go at once. */
-    private int displaced = Replica.NOBODY;
-
     MembershipChanger(
             int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader, Leading leading) {
         this.self = self;
@@ -312,15 +309,12 @@ final class MembershipChanger {
             endSharedVote(members);
             return true;
         }
-        if (!isUnwanted(displaced) || !desired.areMostlyInOneZone(members.voters())) {
-            displaced = Replica.NOBODY;
-        }
         Optional<Integer> unwanted = members.learners().stream()
-                .filter(learner -> isUnwanted(learner) || mustWaitForZone(learner, members))
+                .filter(learner -> isUnwanted(learner) || wouldCrowdZone(learner, members))
                 .findFirst();
         Optional<Integer> newcomer = desired.members().stream()
                 .filter(member -> !members.all().contains(member) && (voters == 1 || isSteady(member)))
-                .filter(member -> !mustWaitForZone(member, members))
+                .filter(member -> !wouldCrowdZone(member, members))
                 .findFirst();
         boolean hasTooMany = voters > desired.members().size();
         boolean isReplacing = hasTooMany && members.isReplacing() && isUnwanted(members.replaced());
@@ -331,11 +325,8 @@ final class MembershipChanger {
                 .toList();
         Optional<FollowerProgress> leaver = followers(members.voters())
                 .filter(voter -> isReplacing ? voter.member() == members.replaced() : isUnwanted(voter.member()))
-                .max(Comparator.comparing((FollowerProgress voter) -> voter.member() == displaced)
-                        .thenComparingLong(FollowerProgress::silentTicks))
-                .filter(voter -> hasTooMany
-                        || voter.member() == displaced
-                        || (voter.isSilent() && !ready.isEmpty() && mayDropVoter(members)))
+                .max(Comparator.comparingLong(FollowerProgress::silentTicks))
+                .filter(voter -> hasTooMany || (voter.isSilent() && !ready.isEmpty() && mayDropVoter(members)))
                 .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0))
                 .filter(voter -> keepsTwoRegions(voter, members));
         if (unwanted.isPresent()) {
@@ -347,7 +338,6 @@ final class MembershipChanger {
         } else if (grows && ready.size() == Members.GROWTH) {
             change(() -> leader.grow(ready));
         } else if (!grows && !ready.isEmpty()) {
-            crowdedBy(ready.getFirst(), members).ifPresent(neighbour -> displaced = neighbour);
             change(() -> leader.promote(ready.getFirst(), replacedBy(ready.getFirst(), members)));
         } else if (hasTooMany && isUnwanted(self)) {
             // Nobody is promoted until a replaced voter has left, so that one cannot wait for a successor that is
@@ -355,8 +345,6 @@ final class MembershipChanger {
             leave(
                     possibleLeaders().filter(voter -> !isUnwanted(voter.member()) || members.replaced() == self),
                     Comparator.comparing(voter -> isUnwanted(voter.member())));
-        } else if (isInNewcomersWay(members)) {
-            handOver(possibleLeaders().filter(MembershipChanger::isFit).findFirst());
         } else {
             return !desired.members().containsAll(members.all());
         }
@@ -412,30 +400,17 @@ final class MembershipChanger {
                 .orElse(Replica.NOBODY);
     }
 
-    /** A newcomer waits as a guest, unless the voter that it would crowd can be removed in the very next step. */
-    private boolean mustWaitForZone(int newcomer, Members members) {
-        return crowdedBy(newcomer, members)
-                .filter(neighbour -> neighbour == self || !isUnwanted(neighbour))
-                .isPresent();
-    }
-
-    private boolean isInNewcomersWay(Members members) {
-        return isUnwanted(self)
-                && desired.members().stream()
-                        .filter(this::isSteady)
-                        .anyMatch(member -> crowdedBy(member, members).equals(Optional.of(self)));
-    }
-
-    /** The voter with which a newcomer's vote would let one zone commit alone. A group that spans regions commits in two of them anyway. */
-    private Optional<Integer> crowdedBy(int newcomer, Members members) {
+    /**
+     * Whether a newcomer's vote would let one zone commit alone. It then waits as a guest until a third voter is back, and it can
+     * share its neighbour's vote. A group that spans regions commits in two of them anyway.
+     */
+    private boolean wouldCrowdZone(int newcomer, Members members) {
         List<Integer> voters = members.voters();
-        boolean isAtStake = voters.size() == 2
+        return voters.size() == 2
                 && !desired.spanRegions(desired.members())
                 && !desired.areMostlyInOneZone(desired.members())
-                && !desired.areMostlyInOneZone(voters);
-        return voters.stream()
-                .filter(voter -> isAtStake && desired.shareZone(voter, newcomer))
-                .findFirst();
+                && !desired.areMostlyInOneZone(voters)
+                && voters.stream().anyMatch(voter -> desired.shareZone(voter, newcomer));
     }
 
     /** Among one voter or an even number, sharing would only raise the majority. But a fixed group must never have seven votes. */

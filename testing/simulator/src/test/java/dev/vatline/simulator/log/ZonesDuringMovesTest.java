@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members 0 and 3 are in one zone, 1 and 4 in the next, and 2 and 5 in the last. No move lets one zone commit alone. */
 class ZonesDuringMovesTest {
@@ -26,17 +27,19 @@ class ZonesDuringMovesTest {
         group.commit(3);
     }
 
-    @ParameterizedTest(name = "member {0} leaves")
-    @ValueSource(ints = {0, 2})
-    void aMoveWithinAZonePassesOnItsOneVoteWhileAThirdVoterIsAway(int leaver) {
+    @Test
+    @ExpectedToFail(
+            value = "one zone would have two of three votes for a moment",
+            withExceptions = AssertionError.class)
+    void aMoveWithinAZonePassesOnItsOneVoteWhileAThirdVoterIsAway() {
         start();
         group.machine(1).kill();
         load();
-        group.machine(leaver + 3).start();
-        group.want(List.of(leaver + 3, 1, 2 - leaver));
+        group.machine(3).start();
+        group.want(List.of(3, 1, 2));
         load();
-        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(leaver + 3, 2 - leaver);
-        group.machine(leaver).destroy();
+        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(3, 2);
+        group.machine(0).destroy();
         group.commit(3);
 
         group.machine(1).start();
@@ -44,14 +47,28 @@ class ZonesDuringMovesTest {
     }
 
     @Test
-    void twoNewcomersTakeTheVotesOfTheirOwnZones() {
+    void aMoveWithinAZoneWaitsWhileAThirdVoterIsAway() {
+        start();
+        group.machine(1).kill();
+        load();
+        group.machine(3).start();
+        group.want(List.of(3, 1, 2));
+        load();
+        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(0, 2);
+
+        group.machine(1).start();
+        group.awaitHealth();
+    }
+
+    @Test
+    void newcomersThatMustWaitDoNotKeepOutOneThatNeedNot() {
         start();
         group.machine(1).kill();
         load();
         List.of(3, 5).forEach(id -> group.machine(id).start());
         group.want(List.of(3, 5, 4));
         load();
-        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(3, 5);
+        assertThat(group.leader().status().voters()).containsExactlyInAnyOrder(0, 2);
 
         group.machine(4).start();
         group.awaitHealth();
