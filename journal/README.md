@@ -239,6 +239,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [The layout](design/layout.md) | Grouped modules, names, a node's class path and the quick tests |
 | [The manual's shape](design/manual.md) | Six parts, with rare cases in reference tables, and why the manual grew |
 | [Crossing the features in the random runs](design/crossed-runs.md) | Every feature beside losses, restores, cuts and raises, and checking that bystanders go on |
+| [Saved data of version 6](design/saved-data-of-version-six.md) | The folders, backup and archive that 0.6.0 wrote, and how they were made |
 
 ## Measurements
 

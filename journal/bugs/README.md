@@ -22,7 +22,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Rows and saved values](#rows-and-saved-values) | 23 |
 | [Isolation of programs](#isolation-of-programs) | 12 |
 | [Parked turns and unseen failures](#parked-turns-and-unseen-failures) | 26 |
-| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 63 |
+| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 64 |
 | [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
 | [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
 | [Services, lanes and workers](#services-lanes-and-workers) | 40 |
@@ -440,6 +440,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A field that a release removed and added again did not count as late](field-that-came-back.md)
 - [A held result could not be read once its record gained a component](held-result-failed-after-an-added-component.md)
 - [A held turn took effect after a pause and a rollback, with the bad version's code](held-turn-outlived-its-version.md)
+- [A kernel stopped when it woke a paused vat that had just left](a-paused-vat-was-woken-after-it-left.md)
 - [A large program could be deployed and never upgraded](large-program-never-upgrades.md)
 - [A loop in a constructor had harmless upgrades refused](loop-in-a-constructor-refused-upgrades.md)
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)

@@ -64,3 +64,7 @@ It needs cluster version 7, and `NameRequests` chooses between the two ways.
 - A kernel that the gathering host's map does not have yet is not asked.
 
 The second to the fifth need the first option, which makes every creator depend on its shards.
+
+**A test that changed.** The fuzzer's recording of peers' packets had a lookup of a free name. Kernel 0 now asks its peers about that, and a
+replay sent two of the five frames that a peer then acknowledged, so 9 of 15 seeds were refused. That recording now looks up a name that is
+too long. The recordings of a client's packets keep the free name.

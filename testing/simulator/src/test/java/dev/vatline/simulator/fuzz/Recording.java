@@ -106,7 +106,10 @@ final class Recording {
         payee.deposit(1);
         Promise<Long> paid = fresh.order(home, payee, 2);
         client.once("key", () -> home.pay(fresh, 5_000));
-        home.payEvery(Duration.ofDays(30), client.lookup("nobody", Account.class), 1);
+        // Kernel 0 would ask its peers about a free name, and in a replay their answers would not fit its questions'
+        // names.
+        String missing = client.kernel() == 0 ? "nobody" : "x".repeat(1000);
+        home.payEvery(Duration.ofDays(30), client.lookup(missing, Account.class), 1);
         Echo echo = client.publish("echo", Echo.class, Promise::of);
         client.await(client.await(echo.repeat(client.export(Echo.class, Promise::of)))
                 .repeat(echo));
