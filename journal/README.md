@@ -280,6 +280,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Thirty machines, running ahead](measurements/thirty-machines-running-ahead.md) | The whole peak in the safe configuration, beside 0.5.0 and a bare relay |
 | [Six hundred machines](measurements/six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |
 | [Costs of 0.5.0](measurements/costs-of-0.5.0.md) | Its fixes, timed against 0.4.0, and the check of its promises |
+| [What the fixes of 0.7.0 cost the main job](measurements/cost-of-the-fixes-in-0.7.md) | The dense peak beside 0.6.0: level processor time, and a longer tail |
 
 ## Bugs
 
