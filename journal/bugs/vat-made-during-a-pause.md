@@ -37,3 +37,8 @@ An unborn object is marked, so that one from before the raise, whose order nobod
 **Tests.** `MadeDuringAPauseTest`, `HeldOrdersAfterALossTest`.
 
 Found by: an independent test, and a review of the design.
+
+**Exports.** An independent test found 1 to 3 deposits twice in 7 of 8 cuts during a pause, and up to 9 missing just after `resume`. The export
+listed every order in a host's step, which now includes spare copies, and no row of `heldOrders`. It now does the opposite
+(`ExportTest.moneyAddsUpOnItsWay*`). The same test moved a held creation and abandoned the kernel of its first order and its name, and the
+creation was lost: a move changes only the shard's row, and not where the copy is. That is open.

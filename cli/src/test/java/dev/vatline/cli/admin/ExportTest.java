@@ -13,6 +13,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
@@ -20,6 +21,7 @@ import dev.vatline.node.backup.Restore;
 import dev.vatline.node.backup.StoppedCopy;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.SimulatedDisk.Image;
@@ -411,7 +413,7 @@ class ExportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"service", "service with a deadline", "new vat"})
+    @ValueSource(strings = {"service", "service with a deadline", "new vat", "paused new vat"})
     void moneyAddsUpOnItsWayToAServiceOrANewVat(String payee) throws Exception {
         World world = World.plan().nodesPerRegion(1).replicas(1).start();
         Client client = world.client("east");
@@ -427,6 +429,11 @@ class ExportTest {
         Set<String> stages = new TreeSet<>();
 
         for (int cut = 0; cut < 12; cut++) {
+            if (payee.startsWith("paused") && cut % 3 == 0) {
+                var pause = new MetadataChange.Pause("fund*", cut % 2 == 0);
+                world.await(world.operator("east").ask(new AdminRequest.Amend(pause)))
+                        .expect(AdminReply.Done.class);
+            }
             Path file = folder.resolve(cut + ".db");
             export(backUp(world, "backup " + cut), file);
 

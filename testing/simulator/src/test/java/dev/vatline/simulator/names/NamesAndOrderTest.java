@@ -279,6 +279,20 @@ class NamesAndOrderTest {
     }
 
     @Test
+    @ExpectedToFail(value = "no creation waits", withExceptions = AssertionError.class)
+    void aCreationFollowsAnotherCallersEndOfItsFreeName() {
+        Client closer = clientOn(BANK);
+        Clerk told = closer.await(closer.lookup("payer", Clerk.class));
+        drop(BANK, SHARD);
+
+        closer.end(account);
+        var _ = outcomeAfterHealing(told.open(0, account, List.of(), Use.PAY));
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(client.await(client.list(account, "", 10))).hasSize(1);
+    }
+
+    @Test
     @ExpectedToFail(value = "a list cannot tell that it lacks a name", withExceptions = AssertionError.class)
     void aListFollowsAnotherCallersCreation() {
         drop(BANK, SHARD);
