@@ -19,3 +19,10 @@ as enums. It found 66 places, by sampling where walks were very frequent.
 - The oracle walks sets of references that have an enum. It runs after a seed has ended, so only the choice among violations can vary.
 - A client writes a `Set.of` in the order that its JVM gives, so such a message has other bytes in each JVM, of the same length.
 - The rest sort, sum or compare what they walk.
+
+**Two more tests failed once each beside heavy load,** in one of four full runs. Both causes were found by reading.
+
+- `ChoreTest` found a named thread at its usual priority. `LowPriority.forThreads` gave up its whole search if any thread ended while it
+  was being read, so the product had the bug. It now passes over that thread.
+- `CleanStopTest` could not listen on its port. The port was one of those that the system gives to outgoing connections, and the test leaves
+  it free between its 30 rounds. `TwoNodes` now takes ports below that range.

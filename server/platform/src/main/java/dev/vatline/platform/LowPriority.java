@@ -40,13 +40,21 @@ public final class LowPriority {
     public static void forThreads(List<String> prefixes) {
         try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
             for (Path thread : threads) {
-                String name = Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
-                if (prefixes.stream().anyMatch(name::startsWith)) {
-                    lower(Integer.parseInt(thread.getFileName().toString()));
-                }
+                lowerIfNamed(thread, prefixes);
             }
         } catch (IOException e) {
-            LOG.trace("A thread has just ended, or this is not Linux", e);
+            LOG.trace("This is not Linux", e);
+        }
+    }
+
+    private static void lowerIfNamed(Path thread, List<String> prefixes) {
+        try {
+            String name = Files.readString(thread.resolve("comm"), StandardCharsets.ISO_8859_1);
+            if (prefixes.stream().anyMatch(name::startsWith)) {
+                lower(Integer.parseInt(thread.getFileName().toString()));
+            }
+        } catch (IOException e) {
+            LOG.trace("A thread has just ended", e);
         }
     }
 

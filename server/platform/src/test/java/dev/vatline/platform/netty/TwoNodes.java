@@ -9,6 +9,7 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.tls.Authority;
 import dev.vatline.platform.tls.Tls;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Ann dials and Bob listens, each on a loop of their own. */
 abstract class TwoNodes {
     record Arrival(Accepted connection, Inbox inbox) {}
+
+    /** Below the ports that the system gives to outgoing connections, any of which could take one while a test is not listening. */
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(17_000 + (int) (ProcessHandle.current().pid() % 40) * 200);
 
     @TempDir
     Path folder;
@@ -44,8 +50,16 @@ abstract class TwoNodes {
         ann = authority.issue("ann", List.of(), folder, Instant.now()).load();
         bob = authority.issue("bob", List.of(), folder, Instant.now()).load();
         client = Tls.forClient(authority.certificateFile());
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = new Address("127.0.0.1", free.getLocalPort());
+        address = freeAddress();
+    }
+
+    private static Address freeAddress() throws IOException {
+        while (true) {
+            try (var free = new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
+                return new Address("127.0.0.1", free.getLocalPort());
+            } catch (BindException _) {
+                // Another process has it.
+            }
         }
     }
 
