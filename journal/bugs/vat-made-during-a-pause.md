@@ -15,7 +15,7 @@ the name queued behind that promise.
 - Hold the order at the shard if the name is paused there. Not enough alone: a pause can come between the order and the constructor's turn.
 - Have the kernel give the order back. Chosen, since a paused vat that is half made then cannot exist.
 
-**Fix.** In a paused vat, the constructor's turn runs no code and fails with `VatPaused`. The builder passes the order to the shard, and ends the empty vat.
+**First fix,** since [replaced](held-creation-was-lost.md). In a paused vat, the constructor's turn runs no code and fails with `VatPaused`. The builder passes the order to the shard, and ends the empty vat.
 `HeldOrders` keeps it until the resume, and then orders the vat again, with the creator's caller. A held order is listed with its kernel, can be moved or
 have a vat made beside it, and is cancelled by an `end` in its name's queue.
 
@@ -41,4 +41,4 @@ Found by: an independent test, and a review of the design.
 **Exports.** An independent test found 1 to 3 deposits twice in 7 of 8 cuts during a pause, and up to 9 missing just after `resume`. The export
 listed every order in a host's step, which now includes spare copies, and no row of `heldOrders`. It now does the opposite
 (`ExportTest.moneyAddsUpOnItsWay*`). The same test moved a held creation and abandoned the kernel of its first order and its name, and the
-creation was lost: a move changes only the shard's row, and not where the copy is. That is open.
+creation was lost: a move changes only the shard's row, and not where the copy is. That [ended this design](held-creation-was-lost.md).

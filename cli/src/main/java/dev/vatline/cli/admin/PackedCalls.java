@@ -13,13 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** Finds programs' calls where services and hosts carry them inside their own. It must first hear the whole backup. */
 final class PackedCalls implements CutReader.Listener {
-    /** Hosts' steps that keep only a spare copy of an order, which is listed where it waits. */
-    private static final Set<String> STEPS_WITH_COPIES = Set.of("constructedFor", "passOrderOn");
-
     private final Set<Long> services = new HashSet<>();
     private final Map<Long, String> classesInServices = new HashMap<>();
 
@@ -66,17 +62,8 @@ final class PackedCalls implements CutReader.Listener {
                 : List.of();
     }
 
-    static List<Value> inHostStep(Value message) {
-        return STEPS_WITH_COPIES.contains(PlainValues.label(message.bytes())) ? List.of() : forHost(message);
-    }
-
-    /** An order waits in this table while its vat's name is paused. */
-    static List<Value> inHostRow(String table, Supplier<Value> row) {
-        return table.equals("heldOrders") ? forHost(row.get()) : List.of();
-    }
-
     /** A request for a vat has the call to its constructor. */
-    private static List<Value> forHost(Value message) {
+    static List<Value> forHost(Value message) {
         return PlainValues.packedIn(message).stream()
                 .filter(packed -> PlainValues.label(packed.bytes()).equals(Order.CONSTRUCTOR))
                 .toList();

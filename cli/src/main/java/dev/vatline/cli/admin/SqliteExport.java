@@ -24,7 +24,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a backup's contents as tables of SQLite. Values are JSON. */
@@ -149,16 +148,8 @@ final class SqliteExport implements CutReader.Listener {
 
     @Override
     public void hostStep(Value message) {
-        insertCreations(PackedCalls.inHostStep(message));
-    }
-
-    @Override
-    public void hostRow(byte[] key, Supplier<Value> value) {
-        insertCreations(PackedCalls.inHostRow(TableKeys.table(key), value));
-    }
-
-    private void insertCreations(List<Value> constructions) {
-        constructions.forEach(each -> insertMessage("calls", null, each, nameOf(CutReader.Stage.PROMISE)));
+        PackedCalls.forHost(message)
+                .forEach(each -> insertMessage("calls", null, each, nameOf(CutReader.Stage.PROMISE)));
     }
 
     /** Each later message of a chain waits for the result of the one before it, which has no name yet. */

@@ -80,7 +80,7 @@ public final class Bench implements Delivery {
 
     public long construct(String className, Value construction) {
         long root = fresh(Names.Kind.OBJECT);
-        states.put(root, SavedState.unborn(className, null, false, scope));
+        states.put(root, SavedState.unborn(className, null, scope));
         if (deliver(root, construction).outcome() instanceof Outcome.Failure failure) {
             throw Outcomes.toFailure(failure);
         }

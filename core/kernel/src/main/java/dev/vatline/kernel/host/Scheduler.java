@@ -73,7 +73,7 @@ public record Scheduler(
         if (vat.isEnding || turns.isPaused(vat)) {
             // A turn that was held through a pause would take effect with a time from before it.
             heldTurns.remove(vat.id);
-            return vat.isEnding || turns.givesOrderBack(vat) ? Wait.NONE : Wait.PAUSED;
+            return vat.isEnding ? Wait.NONE : Wait.PAUSED;
         }
         return turns.isReady(vat) ? Wait.NONE : Wait.PROGRAM;
     }

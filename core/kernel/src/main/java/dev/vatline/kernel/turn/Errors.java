@@ -38,10 +38,6 @@ public final class Errors {
         return notRun("VatEnded", "the vat or client session that had this object has ended");
     }
 
-    public static Outcome.Failure pausedBeforeItWasMade() {
-        return notRun("VatPaused", "the vat was paused before its constructor ran");
-    }
-
     public static Outcome.Failure unanswered() {
         return unknown("VatEnded", "the client session ended after it was given the call, and before it answered");
     }

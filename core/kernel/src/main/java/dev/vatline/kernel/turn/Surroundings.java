@@ -107,11 +107,6 @@ public interface Surroundings {
         return List.of();
     }
 
-    /** Whether an object has yet to be constructed, and a turn of it would only give its order back while its vat is paused. */
-    default boolean givesOrderBack(@Nullable Value state) {
-        return false;
-    }
-
     /** How much a vat may have saved. It can change at any time. */
     default long quotaBytes(String vat, int kernel) {
         return Long.MAX_VALUE;

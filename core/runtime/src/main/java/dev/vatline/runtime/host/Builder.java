@@ -98,26 +98,44 @@ record Builder(
             // This host's number is an alias of another kernel, whose own host keeps the programs that run there.
             return hosts.at(Names.maker(root.name())).build(order);
         }
-        boolean mayGiveBack = HeldOrders.areKept(hosts.topology());
-        Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), mayGiveBack, scope);
+        Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), scope);
         scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
         Promise<Remote> construction =
                 References.promise(scope.call(root, order.construction().unpack(scope)), Remote.class);
         Remote vat = References.proxy(root, Remote.class);
-        return mayGiveBack
-                ? hosts.after(construction).constructedFor(order, vat, construction)
+        return HeldVats.areKnown(hosts.topology())
+                ? watchConstructor(order.name(), vat, construction, shardKernel(order.name()))
                 : hosts.after(construction).constructedAs(order.name(), vat, construction);
     }
 
-    /** The shard must have a paused vat's order before it hears that the vat was not made. */
+    /** A pause can begin at any time before the constructor's turn. The shard must have heard of it before it is answered. */
     @Override
-    public Remote constructedFor(Order order, Remote root, Promise<Remote> construction) {
-        if (!HeldOrders.isGivenBack(construction)) {
-            return constructedAs(order.name(), root, construction);
+    public Remote watchConstructor(String name, Remote root, Promise<Remote> construction, int asker) {
+        if (construction.isSettled()) {
+            return constructedAs(name, root, construction);
+        } else if (!hosts.topology().isPaused(name)) {
+            return hosts.within(HeldVats.LOOK_EVERY, construction).watchConstructor(name, root, construction, asker);
         }
-        DirectoryJob.copies(new Parts(hosts)).keep(order);
-        return hosts.after(hosts.shardOf(order.name()).holdOrder(order, hosts.ownKernel()))
-                .constructedAs(order.name(), root, construction);
+        Promise<Void> held = hosts.at(asker).holdVat(name, root, hosts.ownKernel());
+        return hosts.after(List.of(held, construction)).constructedAfterPause(name, root, construction);
+    }
+
+    /** The vat may have moved by now, so only its shard can end it. */
+    @Override
+    public Remote constructedAfterPause(String name, Remote root, Promise<Remote> construction) {
+        if (construction.succeeded()) {
+            return constructedAs(name, root, construction);
+        }
+        Promise<Void> discard = hosts.awaitShardOf(name).discardVat(name, root);
+        return hosts.after(discard).discarded(name, root, construction, discard);
+    }
+
+    /** A shard that was lost meanwhile has an heir, which must be asked. */
+    @Override
+    public Remote discarded(String name, Remote root, Promise<Remote> construction, Promise<Void> discard) {
+        return !discard.succeeded() && hosts.topology().isAbandoned(shardKernel(name))
+                ? constructedAfterPause(name, root, construction)
+                : construction;
     }
 
     /** If the shard that asked is lost, its heir may have its names by now, and the vat would never get one. */

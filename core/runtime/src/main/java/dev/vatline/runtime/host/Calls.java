@@ -114,20 +114,12 @@ interface Calls {
     }
 
     /** At the name's shard, from cluster version 7. */
-    interface OfHeldOrders {
-        Promise<Void> holdOrder(Order order, int kernel);
-    }
+    interface OfHeldVats {
+        /** From the builder of a vat that is paused before its constructor has run, and ahead of that builder's answer. */
+        Promise<Void> holdVat(String name, Remote root, int kernel);
 
-    /** From cluster version 7. */
-    interface OfOrderCopies {
-        /** At the kernel that gave the order back. */
-        Promise<Void> dropOrderCopy(String name);
-
-        /** At every kernel. */
-        Promise<List<String>> relistOrders(List<Integer> heirs, String from);
-
-        /** At the heir of the name's shard. */
-        Promise<List<String>> inheritOrder(Order order, int keeper);
+        /** Ends such a vat wherever it is, since its constructor has failed. */
+        Promise<Void> discardVat(String name, Remote root);
     }
 
     /** At the name's shard. */

@@ -14,15 +14,13 @@ record DirectoryJob(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
-        Table<String, HeldOrders.Held> heldOrders,
-        Table<String, HeldOrders.QueuedEnd> queuedEnds,
-        Table<String, OrderCopies.Copy> orderCopies,
+        Table<String, Remote> heldRoots,
+        Table<String, HeldVats.QueuedEnd> queuedEnds,
         Table<String, Boolean> services,
         Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
-            new Parts.Maker<>(HeldOrders.class, parts -> shard(parts).held()),
-            new Parts.Maker<>(OrderCopies.class, DirectoryJob::copies),
+            new Parts.Maker<>(HeldVats.class, parts -> shard(parts).held()),
             new Parts.Maker<>(Whereabouts.class, parts -> new Whereabouts(parts.hosts)),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
@@ -33,12 +31,7 @@ record DirectoryJob(
     static Shard shard(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Shard(
-                job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldOrders, job.queuedEnds, parts.hosts);
-    }
-
-    static OrderCopies copies(Parts parts) {
-        DirectoryJob job = parts.of(DirectoryJob.class);
-        return new OrderCopies(job.orderCopies, job.services, shard(parts), parts.hosts);
+                job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldRoots, job.queuedEnds, parts.hosts);
     }
 
     private static Neighbours neighbourhood(Parts parts) {
@@ -63,6 +56,7 @@ record DirectoryJob(
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Relisting(
                 job.vats,
+                shard(parts).held(),
                 job.services,
                 parts.of(ProgramsJob.class).installed(),
                 parts.of(ProgramsJob.class).installedTrials(),

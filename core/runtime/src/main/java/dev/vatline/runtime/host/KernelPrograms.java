@@ -113,9 +113,6 @@ public final class KernelPrograms implements Programs, Surroundings {
                                     SystemObject.partFor(method, new Hosts(host, scope, topology, keyLifetime, this)),
                             directories);
         }
-        if (topology.isPaused(delivery.vatName()) && givesOrderBack(delivery.state())) {
-            return Turn.failed(HeldOrders.GIVEN_BACK);
-        }
         if (ServiceProgram.isNamed(delivery.program())) {
             return services.run(delivery, directories);
         }
@@ -151,11 +148,6 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public List<String> pauses() {
         return topology.pauses();
-    }
-
-    @Override
-    public boolean givesOrderBack(@Nullable Value state) {
-        return SavedState.mayGiveBack(state);
     }
 
     @Override

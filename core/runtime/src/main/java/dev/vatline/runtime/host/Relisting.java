@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  */
 record Relisting(
         Table<String, Shard.Listing> vats,
+        HeldVats held,
         Table<String, Boolean> services,
         Table<String, Installation> installed,
         Table<String, Trials> installedTrials,
@@ -91,9 +92,6 @@ record Relisting(
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
         parts.addAll(topics.relist(heirs));
-        if (HeldOrders.areKept(hosts.topology())) {
-            parts.add(self.relistOrders(heirs, ""));
-        }
         // These list nothing. A link tells of its skipped positions only with a frame, and calls may wait for one of
         // those.
         parts.addAll(hosts.askEveryKernel(host -> host.relistVats(heirs, PAST_EVERY_VAT)));
@@ -193,12 +191,17 @@ record Relisting(
                 new Shard.Listing(vat, program, className, Optional.of(Relocation.Tie.UNKNOWN), Optional.of(kernel));
         long root = hosts.nameOf(vat);
         Shard.Listing rival = vats.get(name);
-        if (rival == null || hosts.topology().isAbandoned(hosts.kernelOf(rival))) {
+        if (listing.isService()) {
+            services.put(name, true);
+        }
+        boolean isRivalLost = rival != null && hosts.topology().isAbandoned(hosts.kernelOf(rival));
+        if (rival == null || (isRivalLost && !Names.isPromise(hosts.nameOf(rival.root())))) {
             vats.put(name, listing);
-            if (listing.isService()) {
-                services.put(name, true);
+        } else if (held.isNameOf(name, vat)) {
+            if (isRivalLost) {
+                vats.put(name, rival.in(kernel));
             }
-        } else if (hosts.nameOf(rival.root()) != root) {
+        } else {
             String other = IntStream.iterate(2, number -> number + 1)
                     .mapToObj(number -> name + "~" + Names.show(root) + "~" + number)
                     .filter(candidate -> hosts.shardNumber(candidate) == hosts.shardNumber(name))

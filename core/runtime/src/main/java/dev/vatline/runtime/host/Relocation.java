@@ -41,22 +41,24 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
     /** It takes its place among the requests about the name by looking that up. */
     @Override
     public Promise<Directory.Entry> relocate(Move move, Reach reach) {
-        Optional<Integer> planned = shard.held().kernelOf(move.name());
-        if (planned.isPresent()) {
-            Shard.Listing vat = shard.listing(move.name(), reach).in(planned.get());
-            int target = chooseTarget(move, vat);
-            shard.held().move(move.name(), target);
-            return Promise.of(shard.entry(move.name(), vat.in(target)));
+        if (shard.held().staysHeld(move.name())) {
+            var _ = shard.listing(move.name(), reach);
+            return startMove(move, Promise.of(shard.held().rootOf(move.name())));
         }
         Promise<Remote> root = Promise.of(shard.root(move.name(), reach));
         // Nobody waits for a move that a kernel asked for, so it has no place to keep, and is spared a turn.
         return move.authority() == Move.Authority.BALANCING && root.isSettled()
                 ? startMove(move, root)
-                : hosts.after(root).startMove(move, root);
+                : shard.held().whenSettledOrHeld(root).startMove(move, root);
     }
 
     @Override
     public Promise<Directory.Entry> startMove(Move move, Promise<Remote> root) {
+        if (!root.isSettled()) {
+            return shard.held().staysHeld(move.name())
+                    ? startMove(move, Promise.of(shard.held().rootOf(move.name())))
+                    : shard.held().whenSettledOrHeld(root).startMove(move, root);
+        }
         Remote earlier = shard.changeOf(move.name());
         if (earlier != null && move.authority() == Move.Authority.BALANCING) {
             // It will be asked for again. If these waited, an end would wait for each of them to fail in turn.
@@ -64,10 +66,10 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
         } else if (earlier != null) {
             return hosts.after(earlier).startMove(move, root);
         }
-        Shard.Listing vat = shard.vats().get(move.name());
-        if (vat == null || !root.succeeded() || hosts.nameOf(root.get()) != hosts.nameOf(vat.root())) {
+        if (!root.succeeded() || !shard.held().isNameOf(move.name(), root.get())) {
             throw new Refusals.NoSuchVat(move.name());
         }
+        Shard.Listing vat = shard.listing(move.name(), Reach.UNLIMITED);
         int target = chooseTarget(move, vat);
         if (target == hosts.kernelOf(vat)) {
             return Promise.of(shard.entry(move.name(), vat));
@@ -99,7 +101,8 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
             return finishMove(name, target, prepared, request);
         }
         Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
-        Promise<Void> moved = hosts.at(hosts.kernelOf(vat)).dispatch(vat.root(), target);
+        Promise<Void> moved =
+                hosts.at(hosts.kernelOf(vat)).dispatch(shard.held().rootOf(name), target);
         return hosts.after(moved).finishMove(name, target, moved, request);
     }
 
@@ -118,15 +121,18 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
             // Its kernel was abandoned. Throwing would undo the removal, and later requests would wait for ever.
             return Promise.failed(new Refusals.NoSuchVat(name));
         }
+        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
+        shard.vats().put(name, vat);
         if (hosts.topology().isAbandoned(target)) {
-            shard.vats().remove(name);
+            // A held vat's name is freed by its builder's answer.
+            if (shard.isBuilt(vat.root())) {
+                shard.vats().remove(name);
+            }
             return Promise.failed(
                     new Refusals.NoSuchPlace("kernel " + target + " was abandoned after it was given " + name));
         }
-        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
-        shard.vats().put(name, vat);
-        hosts.scope().add(new Act.Locate(hosts.nameOf(vat.root())), 0);
-        if (vat.isService()) {
+        hosts.scope().add(new Act.Locate(hosts.nameOf(shard.held().rootOf(name))), 0);
+        if (vat.isService() && shard.isBuilt(vat.root())) {
             var _ = vat.service().describe();
         }
         return Promise.of(shard.entry(name, vat));

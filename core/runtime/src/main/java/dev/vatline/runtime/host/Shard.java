@@ -31,8 +31,8 @@ record Shard(
         Table<String, Promise<Directory.Entry>> moves,
         Table<String, Promise<Void>> ends,
         Table<String, String> neighbours,
-        Table<String, HeldOrders.Held> heldOrders,
-        Table<String, HeldOrders.QueuedEnd> queuedEnds,
+        Table<String, Remote> heldRoots,
+        Table<String, HeldVats.QueuedEnd> queuedEnds,
         Hosts hosts)
         implements Calls.OfShard, Steps.OfShard {
     /**
@@ -40,7 +40,7 @@ record Shard(
      *
      * @param root the vat's first object, or a promise for it while the vat is being built
      * @param tie absent if the first release made it, which kept no record of that
-     * @param kernel present once it has moved
+     * @param kernel present once it has moved, or has been held
      */
     record Listing(
             Remote root, String program, String className, Optional<Relocation.Tie> tie, Optional<Integer> kernel) {
@@ -68,8 +68,8 @@ record Shard(
 
     static final int NOWHERE = -1;
 
-    HeldOrders held() {
-        return new HeldOrders(heldOrders, queuedEnds, this, hosts);
+    HeldVats held() {
+        return new HeldVats(heldRoots, queuedEnds, this, hosts);
     }
 
     @Override
@@ -149,10 +149,9 @@ record Shard(
     @Override
     public Remote registered(String name, Promise<Remote> built) {
         neighbours.remove(name);
-        if (!built.succeeded()) {
-            if (held().keepsAfter(name, built)) {
-                return held().lookLater(name);
-            }
+        if (held().has(name)) {
+            return held().release(name, built);
+        } else if (!built.succeeded()) {
             vats.remove(name);
             return built;
         }
@@ -189,8 +188,13 @@ record Shard(
         if (change != null) {
             return hosts.after(change).unregisterBuilt(name, reach);
         }
-        Promise<Void> demolished =
-                hosts.at(hosts.kernelOf(listing(name, reach))).demolish(root);
+        return demolish(name);
+    }
+
+    /** Ends a name's vat, which is built and is in the middle of no change. */
+    Promise<Void> demolish(String name) {
+        Listing vat = listing(name, Reach.UNLIMITED);
+        Promise<Void> demolished = hosts.at(hosts.kernelOf(vat)).demolish(vat.root());
         Promise<Void> result = hosts.after(demolished).unregistered(name, demolished);
         ends.put(name, result);
         return result;
@@ -266,12 +270,11 @@ record Shard(
         if (change != null) {
             return hosts.after(change).located(entry);
         }
-        Optional<Integer> planned = held().kernelOf(name);
-        if (vat == null || (!isBuilt(vat.root()) && planned.isEmpty())) {
+        if (vat == null || (!isBuilt(vat.root()) && !held().staysHeld(name))) {
             return Promise.of(entry.get().getFirst().kernel());
         }
         vats.put(name, vat.withCompanion());
-        return Promise.of(planned.orElseGet(() -> hosts.kernelOf(vat)));
+        return Promise.of(hosts.kernelOf(vat));
     }
 
     /** A request that format 1 saved has not asked for its neighbour's kernel yet. */

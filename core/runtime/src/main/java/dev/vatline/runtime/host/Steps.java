@@ -76,14 +76,10 @@ interface Steps {
     }
 
     /** From cluster version 7. */
-    interface OfOrderCopies {
-        Promise<List<String>> passOrderOn(Order order, Promise<Integer> heir);
-    }
+    interface OfHeldVats {
+        Promise<Void> discardVat(String name, Remote root);
 
-    interface OfHeldOrders {
-        Remote buildOrHold(String name);
-
-        Remote buildOrCancel(String name);
+        void cancelIfEnded(String name);
 
         Promise<List<Directory.Entry>> describeOrWait(String name, Promise<List<Directory.Entry>> queued);
 
@@ -176,8 +172,12 @@ interface Steps {
 
         Remote constructedAs(String name, Remote root, Promise<Remote> construction);
 
-        /** From cluster version 7. */
-        Remote constructedFor(Order order, Remote root, Promise<Remote> construction);
+        /** This and the next two are saved only from cluster version 7. */
+        Remote watchConstructor(String name, Remote root, Promise<Remote> construction, int asker);
+
+        Remote constructedAfterPause(String name, Remote root, Promise<Remote> construction);
+
+        Remote discarded(String name, Remote root, Promise<Remote> construction, Promise<Void> discard);
 
         Promise<Void> prepared(String program, Promise<Void> fetch);
     }

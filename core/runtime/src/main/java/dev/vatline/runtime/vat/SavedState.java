@@ -30,30 +30,17 @@ public final class SavedState {
     /** Marks an object of an adopted vat that has been saved since, and so needs no check. */
     private static final int ADOPTED_VERSION = 2;
 
-    /** Marks the first object of a vat whose order goes back to its shard if the vat is paused. From cluster version 7. */
-    private static final int ORDERED_VERSION = 3;
-
     private static final int USUAL_ITEMS = 4;
 
     private SavedState() {}
 
     /** The state of a vat's first object, which only a constructor's message can reach. */
-    public static Value unborn(String className, @Nullable String interfaceName, boolean mayGiveBack, Scope scope) {
+    public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(LabelSet.of(className), interfaceName, mayGiveBack ? ORDERED_VERSION : VERSION, out);
+            writeHeader(LabelSet.of(className), interfaceName, VERSION, out);
             out.value(null);
             out.endList();
         });
-    }
-
-    /** Whether this is an {@linkplain #unborn unborn} object whose order may be given back. */
-    public static boolean mayGiveBack(@Nullable Value state) {
-        return state != null
-                && state.contentBytes() > 0
-                && ValueReader.read(state.inMemory(), null, in -> {
-                    in.startList();
-                    return Objects.equals(in.nextValue(Scalar.INT), ORDERED_VERSION);
-                });
     }
 
     /** The name under which a saved object's class was saved. */
@@ -161,10 +148,10 @@ public final class SavedState {
     static LiveObject read(Value state, long name, Code code, TurnScope scope) {
         ValueReader in = ValueReader.open(state, scope);
         in.startList();
-        if (!(in.nextValue(Scalar.INT) instanceof Integer version) || version < VERSION || version > ORDERED_VERSION) {
+        if (!(in.nextValue(Scalar.INT) instanceof Integer version) || version < VERSION || version > ADOPTED_VERSION) {
             throw ValueException.unsupported("the object was saved by a newer version of Vatline");
         }
-        AdoptedClasses unchecked = version == ADOPTED_VERSION ? null : scope.adopter();
+        AdoptedClasses unchecked = version == VERSION ? scope.adopter() : null;
         in.nextItem();
         LiveObject object = withHeader(name, typeAt(in, code, unchecked), in.nextValue(Scalar.ANY));
         if (in.nextItem() && !in.isNull()) {

@@ -6,6 +6,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.metadata.MetadataChange;
@@ -17,9 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A creation that waits in a pause outlasts the loss of its name's shard, and keeps its placement after the loss of its kernel. */
+/** A creation that waits in a pause outlasts the loss of every kernel but the one that it is listed in. */
 class HeldOrdersAfterALossTest {
     interface Account extends Remote {
         Promise<String> opening();
@@ -29,6 +32,9 @@ class HeldOrdersAfterALossTest {
         private final String opening;
 
         Ledger(long deposit) {
+            if (deposit < 0) {
+                throw new Refusal("overdrawn");
+            }
             opening = deposit + " " + caller();
         }
 
@@ -87,21 +93,121 @@ class HeldOrdersAfterALossTest {
         assertThat(listed()).isEmpty();
     }
 
-    @Test
-    void itKeepsItsPlacementOrFailsAfterItsKernelIsLost() {
-        List<String> names = namesInShard(1, 21);
+    /** The name's shard, the kernel that it is ordered in, and the one that it is moved to. Kernels 6 to 8 are lost. */
+    @ParameterizedTest
+    @CsvSource({"7, 7, 1", "7, 4, 1", "4, 7, 1", "7, 8, 1", "1, 7, 1"})
+    void itSurvivesWithItsCallerInTheKernelThatItWasMovedTo(int shard, int first, int last) {
+        String expected = client.await(
+                client.create("sample", Account.class, LEDGER.onKernel(1)).opening());
+        String name = namesInShard(shard, 1).getFirst();
         pause(true);
-        Account tied = client.create(names.getFirst(), Account.class, LEDGER.onKernel(7));
-        names.stream().skip(1).forEach(name -> order(name, LEDGER.inRegion("south")));
-        site.world.run(Duration.ofSeconds(3));
-        assertThat(listed().stream().skip(1)).map(Directory.Entry::kernel).contains(7);
+        order(name, LEDGER.onKernel(first));
+        site.move(name, last);
 
-        site.abandon(7);
+        site.abandonTheSouth();
 
-        assertThat(site.failureOf(tied.opening())).isEqualTo("NoSuchPlace");
+        assertThat(listed()).map(entry -> entry.name() + " " + entry.kernel()).containsExactly(name + " " + last);
         pause(false);
-        site.world.run(Duration.ofSeconds(5));
-        assertThat(listed()).map(Directory.Entry::region).hasSize(20).containsOnly("south");
+        assertThat(client.await(client.lookup(name, Account.class).opening())).isEqualTo(expected);
+        assertThat(listed()).map(Directory.Entry::kernel).containsExactly(last);
+        client.await(client.end(name));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 7, 7", "1, 4, 7", "7, 4, 7", "7, 7, 7"})
+    void itIsLostWithItsKernelAndItsCreatorIsToldAndItsNameIsFree(int shard, int first, int last) {
+        String name = namesInShard(shard, 1).getFirst();
+        pause(true);
+        Account account = client.create(name, Account.class, LEDGER.onKernel(first));
+        site.move(name, last);
+
+        site.abandonTheSouth();
+
+        assertThat(site.failureOf(Promise.of(account))).isEqualTo("Abandoned");
+        assertThat(listed()).isEmpty();
+        pause(false);
+        client.await(client.create(name, Account.class, LEDGER.onKernel(1)).opening());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7})
+    void aConstructorThatRefusesInAnotherKernelLeavesNoNameAndNoVat(int shard) {
+        String name = namesInShard(shard, 1).getFirst();
+        pause(true);
+        order(name, Blueprint.of(Ledger.class, -1L).onKernel(4));
+        site.move(name, 2);
+        site.abandonTheSouth();
+        long vats = site.world.census().vats();
+
+        pause(false);
+        site.world.run(Duration.ofSeconds(3));
+
+        assertThat(listed()).isEmpty();
+        assertThat(site.world.census().vats()).isEqualTo(vats - 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the lost builder would have heard of the refusal",
+            withExceptions = AssertionError.class)
+    void aConstructorThatRefusesAfterItsBuilderIsLostFreesItsName() {
+        String name = namesInShard(1, 1).getFirst();
+        pause(true);
+        order(name, Blueprint.of(Ledger.class, -1L).onKernel(7));
+        site.move(name, 2);
+        site.abandonTheSouth();
+
+        pause(false);
+        site.world.run(Duration.ofSeconds(3));
+
+        assertThat(listed()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 4", "4, 7", "1, 4"})
+    void oneThatWasMovedCanBeEndedAfterALossAndBeforeTheResume(int shard, int first) {
+        String name = namesInShard(shard, 1).getFirst();
+        pause(true);
+        order(name, LEDGER.onKernel(first));
+        site.move(name, 2);
+        site.abandonTheSouth();
+
+        client.await(client.end(name));
+        order(name, Blueprint.of(Ledger.class, 5L).onKernel(1));
+        pause(false);
+
+        assertThat(client.await(client.lookup(name, Account.class).opening())).startsWith("5 ");
+        assertThat(listed()).hasSize(1);
+    }
+
+    /** The loss comes at each stage of the move. */
+    @ParameterizedTest
+    @CsvSource({"7, 1", "1, 7"})
+    void eachThatIsMovingAtTheLossIsEitherListedAndMadeOrGoneAndReported(int first, int last) {
+        List<String> names = namesInShard(4, 40);
+        pause(true);
+        List<Account> accounts = names.stream()
+                .map(name -> client.create(name, Account.class, LEDGER.onKernel(first)))
+                .toList();
+        site.world.run(Duration.ofSeconds(2));
+        for (String name : names) {
+            var _ = site.startMove(name, last);
+            site.world.run(Duration.ofMillis(20));
+        }
+
+        site.abandonTheSouth();
+        pause(false);
+
+        List<String> kept = listed().stream().map(Directory.Entry::name).toList();
+        assertThat(kept).isNotEmpty().hasSizeLessThan(names.size()).isSubsetOf(names);
+        for (int i = 0; i < names.size(); i++) {
+            if (kept.contains(names.get(i))) {
+                client.await(client.lookup(names.get(i), Account.class).opening());
+            } else {
+                assertThat(site.failureOf(Promise.of(accounts.get(i)))).isEqualTo("Abandoned");
+            }
+        }
+        assertThat(site.world.census().vats()).isEqualTo(kept.size());
     }
 
     private void order(String name, Blueprint blueprint) {

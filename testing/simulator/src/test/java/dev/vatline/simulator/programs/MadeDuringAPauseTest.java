@@ -111,6 +111,37 @@ class MadeDuringAPauseTest {
     }
 
     @Test
+    void endsThatRaceWithMovesAndTheResumeAllSucceedAndLeaveNothing() {
+        start(World.plan());
+        app.pause("acct/*");
+        List<CompletableFuture<Void>> ends = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            String name = "acct/" + i;
+            var _ = app.client.create(name, Account.class, opening(i % 3 - 1).onKernel(2));
+            app.world.after(Duration.ofMillis(5L * i), () -> {
+                var _ = app.client.frontDesk().move(Move.to(name, 1, Move.Authority.FORCED));
+                ends.add(app.client.future(app.client.end(name)));
+            });
+        }
+        app.world.run(Duration.ofMillis(200));
+
+        app.resume("acct/*");
+        app.world.run(SOON);
+
+        assertThat(ends).hasSize(200).allMatch(CompletableFuture::isDone);
+        for (int i = 0; i < ends.size(); i++) {
+            if (ends.get(i).isCompletedExceptionally()) {
+                assertThat(i % 3)
+                        .as("only a constructor that refuses frees its name")
+                        .isZero();
+                assertThat(ends.get(i).exceptionNow()).hasMessageContaining("NoSuchVat");
+            }
+        }
+        assertThat(app.client.await(app.client.list("acct/", "", 10))).isEmpty();
+        assertThat(app.world.census().vats()).isOne();
+    }
+
+    @Test
     void itCanBeMovedAndAnotherVatCanBeMadeBesideIt() {
         Account account = orderedInAPause();
         app.world.run(Duration.ofSeconds(1));
