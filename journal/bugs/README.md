@@ -246,6 +246,9 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [In two regions, the map could lose confirmed changes, and waited after a cut](map-in-two-regions-waits-after-a-cut.md)
 - [Repeating a finished `nodes drain` retired kernels that a later one had kept](repeated-drain-retired-kept-kernels.md)
 - [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
+- [A new leader of the map gave work back to slow machines](new-map-leader-forgot-slow-nodes.md)
+- [The balancer copied followers to relieve a thread that they did not run on](followers-copied-for-another-thread.md)
+- [A drain retired the lowest kernels into heirs that could be the busiest](drain-retired-into-the-busiest.md)
 - [The map went on without the raise of the cluster's version](map-lost-its-raise.md)
 - [The only node of a second region could not be replaced](second-region-node-not-replaced.md)
 - [Two moves at once gave one zone a kernel's majority](two-moves-gave-one-zone-a-majority.md)

@@ -4,6 +4,8 @@
 led every kernel that had work. On 600 machines, the map's leader and a region's three hottest kernels were on the same few nodes, because
 founding gives each kernel the next two nodes as followers.
 
+[Acting on backlogs](relieving-backlogs.md) has since replaced some of the rules and thresholds below.
+
 ## What is measured
 
 Busy time alone cannot tell a slow machine from a hot kernel, and the two need opposite answers: leave the first, and leave the second alone.

@@ -10,6 +10,8 @@ could not have served beside it, or opened its folders after a way back. Compari
 | A third component in a lane's `Birth` | Read a record that it did not know | It is gone. An old lane has the number -1, from version 7. |
 | A keeper's opening, in its answer to the map's leader | Refused the packet | It is sent from version 7. |
 | The map's challenge, in `Counted` | Skipped it, as an `Optional` at the end | Unchanged |
+| A kernel's lag and a node's spare loops, in `LoadReport` | The same | They are sent at every version. |
+| The keepers' row of the balancer's rests | Left it unread, and stale | It is written from version 7. |
 
 **Options.** Dropping that work would have brought back two wrong answers that it ends. Running the sweep at version 6 once all nodes are
 new would have needed a second kind of raise. With version 7, a cluster that 0.6.0 has already raised from 5 gets the sweep too.

@@ -80,7 +80,9 @@ public final class NodesCommand {
             @Mixin Change change)
             throws InterruptedException {
         ClusterMetadata metadata = change.operator.metadata();
-        List<Integer> surplus = keepsKernels ? List.of() : metadata.kernelsTooManyWithout(name);
+        List<Integer> surplus = keepsKernels
+                ? List.of()
+                : metadata.kernelsTooManyWithout(name, new Health(change.operator.status())::busiestVatsCores);
         change.operator.amend(new MetadataChange.Drain(name));
         if (!surplus.isEmpty()) {
             change.operator.amend(new MetadataChange.Retire(surplus, ""));

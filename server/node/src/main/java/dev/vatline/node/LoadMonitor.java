@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import dev.vatline.kernel.BusyShare;
 import dev.vatline.log.Storage;
 import dev.vatline.log.raft.Fitness;
 import dev.vatline.node.load.Backlogs;
@@ -17,6 +16,7 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Gathers a node's measurements from its loops. */
@@ -46,8 +46,9 @@ final class LoadMonitor {
         storage = machine.storage();
         disk = DiskReport.measure(storage);
         probe = new SpeedProbe(control, machine.cpu(), backlogs);
-        // Only one set of loops has kernels to balance, unless a region has been lost.
-        history = new LoadHistory(machine.loops().size() / machine.loopSets());
+        int loops = machine.loops().size();
+        int sets = machine.loopSets();
+        history = new LoadHistory(loops / sets, sets > 1 ? Optional.of(loops % sets) : Optional.empty());
     }
 
     void start() {
@@ -109,8 +110,8 @@ final class LoadMonitor {
         }
         control.execute(() -> {
             Speed speed = probe.take();
-            shards.<Map<Integer, BusyShare>>ask((shard, done) -> done.accept(work(shard)), parts -> {
-                Map<Integer, BusyShare> all = new HashMap<>();
+            shards.<Map<Integer, LoadHistory.Period>>ask((shard, done) -> done.accept(work(shard)), parts -> {
+                Map<Integer, LoadHistory.Period> all = new HashMap<>();
                 parts.forEach(all::putAll);
                 then.accept(history.add(speed, all));
             });
@@ -125,11 +126,13 @@ final class LoadMonitor {
         }
     }
 
-    private static Map<Integer, BusyShare> work(NodeLoop shard) {
-        Map<Integer, BusyShare> work = new HashMap<>();
+    private static Map<Integer, LoadHistory.Period> work(NodeLoop shard) {
+        Map<Integer, LoadHistory.Period> work = new HashMap<>();
         shard.replicas
                 .drivers()
-                .forEach(driver -> work.put(driver.id(), driver.kernel().takeBusyShare()));
+                .forEach(driver -> work.put(
+                        driver.id(),
+                        new LoadHistory.Period(driver.kernel().takeBusyShare(), driver.behindNanos() / 1_000_000)));
         return work;
     }
 }

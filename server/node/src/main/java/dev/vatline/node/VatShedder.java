@@ -9,6 +9,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.node.balance.VatChoice;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.platform.Loop;
@@ -63,7 +64,9 @@ final class VatShedder {
         driver.tell(kernel ->
                 chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked, this::savedBytes)));
         reason = order.reason();
-        sharePerSecond = chosen.stream().mapToDouble(VatChoice::share).sum() / ShedOrder.SECONDS;
+        boolean isBehind = driver.behindNanos() / 1_000_000 >= LoadHistory.BEHIND_MILLIS;
+        sharePerSecond = chosen.stream().mapToDouble(VatChoice::share).sum()
+                / (isBehind ? ShedOrder.SECONDS_IF_BEHIND : ShedOrder.SECONDS);
         allowedShare = 0;
         tick();
         if (!isAsking) {

@@ -2,6 +2,7 @@ package dev.vatline.node.admin;
 
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.Workload;
 import dev.vatline.kernel.Workload.LinkWait;
 import dev.vatline.kernel.turn.Lag;
@@ -433,6 +434,16 @@ public final class Health {
         Lead lead = lead(kernel);
         Census census = lead == null ? null : lead.report().census();
         return census == null ? 0 : census.vats();
+    }
+
+    /** The share of a core that a kernel's few busiest vats take, or zero while it has no leader. */
+    public double busiestVatsCores(int kernel) {
+        return reports.nodes().stream()
+                .flatMap(node -> node.activity().kernels().stream())
+                .filter(workload -> workload.kernel() == kernel)
+                .flatMap(workload -> workload.busiest().stream())
+                .mapToDouble(VatLoad::cores)
+                .sum();
     }
 
     private String describeRetirement(int kernel) {

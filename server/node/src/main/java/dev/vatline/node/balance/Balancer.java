@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 /**
  * Takes work off loops that are well above their region's mean. A shift must leave every loop that gains by it well below
  * where the relieved one was, even allowing for how much their measurements vary. So at steady load the shifts come to an end, and where all are overloaded there are none.
+ * A copy is made only for a loop that is short of time: one that is behind, half busy, or on a slow node.
  *
  * <p>A loop's heaviest replica stays unless its node is slow. It would be as heavy anywhere, and moving it costs the most.
  */
@@ -26,13 +27,13 @@ public final class Balancer {
     /** A loop that gains must stay below this much of the one that is relieved. */
     static final double MARGIN = 0.9;
 
-    /** A follower takes little of a busy loop, so below this much of the mean it goes only to a node with fewer replicas. */
+    /** A loop that is less busy than this has slack. Sockets and syncs come on top of the figure. */
+    private static final double LEAST_LOAD_FOR_A_COPY = 0.5;
+
+    /** A follower takes little of a busy loop, so it is copied only from one with this much of the mean. */
     private static final double HOT = 1.5;
 
-    /** Calls hardly wait in a loop that is less busy than this, so relief is not worth a copy. */
-    private static final double LEAST_LOAD_FOR_A_COPY = 0.2;
-
-    /** A loop that this would make busier takes a copy only from one with {@link #HOT} times as much, or it would be the next to stall. */
+    /** A loop that this would make busier takes a copy only from one that is behind, or it would be the next to stall. */
     private static final double BUSY = 0.7;
 
     /** A copy slows both its ends and blurs their figures, so a region has only one under way for each so many nodes. */
@@ -52,7 +53,6 @@ public final class Balancer {
     private final boolean isCalm;
     private final Map<Slot, List<ReplicaSet>> movable = new HashMap<>();
     private final Map<Slot, ReplicaSet> heaviest = new HashMap<>();
-    private final Map<Integer, Integer> replicasOn = new HashMap<>();
     private final Set<Integer> shifted = new HashSet<>();
 
     /** Nodes that a copy is on its way to or from. */
@@ -67,9 +67,8 @@ public final class Balancer {
         for (ReplicaSet seat : seats) {
             for (int node : seat.replicas()) {
                 if (table.isUsable(node)) {
-                    replicasOn.merge(node, seat.kernel() == ClusterMetadata.KEEPERS ? 0 : 1, Integer::sum);
                     heaviest.merge(
-                            table.slot(node, seat.kernel()),
+                            table.slot(seat, node),
                             seat,
                             BinaryOperator.maxBy(Comparator.comparingDouble(each -> table.workOn(each, node))));
                 }
@@ -79,9 +78,8 @@ public final class Balancer {
                 seat.leaving().stream().filter(table::isUsable).forEach(this::countCopy);
             } else if (!table.isResting(seat) && seat.replicas().stream().allMatch(table::isUsable)) {
                 seat.replicas()
-                        .forEach(
-                                node -> movable.computeIfAbsent(table.slot(node, seat.kernel()), _ -> new ArrayList<>())
-                                        .add(seat));
+                        .forEach(node -> movable.computeIfAbsent(table.slot(seat, node), _ -> new ArrayList<>())
+                                .add(seat));
             }
         }
     }
@@ -89,7 +87,8 @@ public final class Balancer {
     /**
      * Decides on at most one shift for each loop and each group, and enters them in the table.
      *
-     * @param isCalm false while the load says little, as after a partition. Only slow nodes are relieved then.
+     * @param isCalm false while the load says little, as after a partition. Only slow nodes are relieved then, and only
+     *     by nodes that have been measured.
      */
     public static List<Decision> decide(LoadTable table, Zones zones, List<ReplicaSet> seats, boolean isCalm) {
         Balancer balancer = new Balancer(table, zones, seats, isCalm);
@@ -106,6 +105,7 @@ public final class Balancer {
         if (!table.isOverloaded(source)) {
             return Optional.empty();
         }
+        double fullest = table.isBehind(source) ? MARGIN : BUSY;
         return movable.getOrDefault(source, List.of()).stream()
                 .filter(seat -> !shifted.contains(seat.kernel()))
                 .filter(seat ->
@@ -114,36 +114,42 @@ public final class Balancer {
                 .map(shift -> weigh(shift, source))
                 .filter(option -> load - option.left >= LoadTable.LEAST_WORK)
                 .filter(option -> option.peak + LoadTable.LEAST_WORK + (isSlow ? 0 : option.doubt) <= MARGIN * load)
-                .filter(option ->
-                        !option.shift.copies() || option.peak <= Math.max(BUSY, table.busyShare(source) / HOT))
+                .filter(option -> !option.shift.copies() || option.peak <= fullest)
                 .min(BEST_FIRST)
                 .map(Option::shift);
     }
 
-    /** A slow follower holds up no commit, so it is replaced only once it has stayed slow. */
+    /** A slow follower holds up no commit, so it is replaced only once it has stayed slow, or keeps a kernel behind. */
+    private boolean isWorthACopy(Slot source, boolean ofLeader) {
+        if (table.isBehind(source)) {
+            return true;
+        }
+        return table.slowness(source.node()) > 1
+                ? ofLeader || table.hasStayedSlow(source.node())
+                : table.load(source) >= LEAST_LOAD_FOR_A_COPY
+                        && (ofLeader || table.sureLoad(source) > HOT * table.mean(source));
+    }
+
     private Stream<Shift> shifts(ReplicaSet seat, Slot source) {
         int from = source.node();
         boolean leads = seat.replicas().getFirst() == from && seat.kernel() != ClusterMetadata.KEEPERS;
-        boolean gainsMuch = leads || table.slowness(from) > 1;
-        boolean isPressing = gainsMuch || table.sureLoad(source) > HOT * table.mean(source);
-        // Where machines are being starved, a copy costs more than a follower does on a loop that has time to spare.
-        double leastLoad = gainsMuch || !table.hasRestingNodes() ? LEAST_LOAD_FOR_A_COPY : StepPrice.BUSY_SHARE;
-        boolean mayCopy = table.load(source) >= leastLoad
+        boolean isSlow = table.slowness(from) > 1;
+        boolean mayCopy = isWorthACopy(source, leads)
                 && copiesByRegion.getOrDefault(regionOf(from), 0) * NODES_PER_COPY
-                        < table.regionOf(from).size()
-                && (leads || table.slowness(from) == 1 || table.hasStayedSlow(from));
+                        < table.regionOf(from).size();
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
-                .filter(node -> table.slowness(from) > 1 || table.isKnown(node))
+                .filter(node -> (isSlow && isCalm) || table.isKnown(node))
+                .filter(node -> !isSlow || table.isFaster(node, from))
                 .filter(node -> table.room().allows(new Shift(seat, from, node)))
                 .toList();
         Stream<Integer> followers =
                 others.stream().filter(node -> leads && seat.replicas().contains(node));
         Optional<Integer> idlest = others.stream()
                 .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
-                .filter(node -> isPressing || replicasOn.getOrDefault(node, 0) < replicasOn.getOrDefault(from, 0))
                 .filter(zones.mayTakeOver(seat, from, regionOf(from)))
-                .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
+                .min(Comparator.<Integer>comparingDouble(node -> table.load(table.gainer(new Shift(seat, from, node))))
+                        .thenComparingDouble(table::load));
         return Stream.concat(
                         followers,
                         idlest.filter(_ -> !copying.contains(seat.replicas().getFirst())).stream())
@@ -151,7 +157,7 @@ public final class Balancer {
     }
 
     private Option weigh(Shift shift, Slot source) {
-        Slot gainer = table.slot(shift.to(), shift.seat().kernel());
+        Slot gainer = table.gainer(shift);
         return new Option(
                 shift,
                 table.loadAfter(gainer, shift),
@@ -168,6 +174,7 @@ public final class Balancer {
                         "kernels took %.0f%% of a core on its node, against a mean of %.0f%%",
                         100 * table.load(source),
                         100 * table.mean(source));
+        Decision decision = new Decision(shift, table.explainLag(source) + reason);
         ReplicaSet next = shift.result();
         table.enter(shift);
         shifted.add(next.kernel());
@@ -175,7 +182,7 @@ public final class Balancer {
             copying.addAll(next.replicas());
             countCopy(shift.from());
         }
-        return new Decision(shift, reason);
+        return decision;
     }
 
     private void countCopy(int from) {

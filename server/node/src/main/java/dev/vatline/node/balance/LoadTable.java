@@ -3,8 +3,11 @@ package dev.vatline.node.balance;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.metadata.ClusterMetadata;
+import dev.vatline.node.metadata.Placement;
 import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +20,9 @@ import java.util.stream.IntStream;
 /**
  * How busy each loop of each usable node would be under some placement, as a share of its time. A kernel's work goes where
  * the kernel goes, so the table is right as soon as a move is decided.
+ *
+ * <p>A node whose followers have loops of their own gives each kernel that it leads a loop too, while it has one free. Its followers'
+ * loops count as one slot, which is relieved only if the node stays slow.
  */
 public final class LoadTable {
     /** A move of less work than this is not worth making. */
@@ -40,6 +46,8 @@ public final class LoadTable {
     /**
      * One node. Its figures are by loop, and for a machine of the usual speed.
      *
+     * @param loops how many it usually leads on. Any spare ones come next, and then the followers' slot.
+     * @param leads the loop of each kernel that it is to lead
      * @param led the part of {@code work} that its own kernels' vats take
      * @param doubt how far off {@code work} may be
      * @param excused the part of {@code work} that may only show how machines differ
@@ -47,6 +55,10 @@ public final class LoadTable {
     private record Row(
             String region,
             StepPrice price,
+            Speeds speeds,
+            int loops,
+            boolean separatesFollowers,
+            Map<Integer, Integer> leads,
             double slowness,
             boolean hasBeenSlow,
             boolean hasStayedSlow,
@@ -68,6 +80,7 @@ public final class LoadTable {
             Map<String, List<Integer>> usableByRegion,
             List<ReplicaSet> seats,
             Measurements measurements,
+            Placement placement,
             Rests.Resting resting) {
         this.usableByRegion = usableByRegion;
         this.measurements = measurements;
@@ -80,18 +93,26 @@ public final class LoadTable {
                     .toList());
             for (int node : nodes) {
                 LoadReport report = measurements.of(node);
+                boolean separatesFollowers =
+                        placement != Placement.REGION && report.spareLoops().isPresent();
+                int slots = report.loops()
+                        + (separatesFollowers ? report.spareLoops().orElseThrow() + 1 : 0);
                 rows.put(
                         node,
                         new Row(
                                 region,
                                 price,
+                                speeds,
+                                report.loops(),
+                                separatesFollowers,
+                                new HashMap<>(),
                                 speeds.slowness(report),
                                 speeds.hasBeenSlow(report) || resting.nodes().contains(node),
                                 speeds.hasStayedSlow(report),
-                                new double[report.loops()],
-                                new double[report.loops()],
-                                new double[report.loops()],
-                                new double[report.loops()]));
+                                new double[slots],
+                                new double[slots],
+                                new double[slots],
+                                new double[slots]));
             }
         });
         seats.forEach(seat -> add(seat, 1));
@@ -114,7 +135,7 @@ public final class LoadTable {
 
     /** Whether a node should be given nothing that another can take. */
     public boolean isAvoided(int node) {
-        return row(node).hasBeenSlow;
+        return row(node).hasBeenSlow || measurements.hasBeenBehind(node);
     }
 
     /** That of its busiest loop. */
@@ -125,24 +146,38 @@ public final class LoadTable {
     /**
      * Whether a group may move to even the counts. If it has work, the move must serve the {@link Balancer}'s own end, and take it
      * from a loop that is over full to one that does not become so. Then neither undoes the other's moves. Only that one
-     * copies a working leader, or any working group while nodes rest.
+     * copies a working leader, or any working group while nodes rest, unless the lead {@linkplain #fillsAVacancy fills a vacancy}.
+     * A kernel that is behind is left to that one altogether.
      */
     public boolean allows(Shift shift) {
-        int group = shift.seat().kernel();
-        Slot gainer = slot(shift.to(), group);
+        Slot source = slot(shift.seat(), shift.from());
+        Slot gainer = gainer(shift);
         double full = FULL * mean(gainer);
+        boolean mayWork = !(shift.copies()
+                        && (shift.kind() == ListedMove.Kind.LEADER
+                                || !resting.nodes().isEmpty()))
+                && ((isOfFollowers(source) && isOfFollowers(gainer))
+                        || (sureLoad(source) > full && loadAfter(gainer, shift) <= full));
         return !isResting(shift.seat())
                 && !isAvoided(shift.to())
+                && !isBehind(leaderOf(shift.seat()))
                 && room.allows(shift)
-                && (work(group) < LEAST_WORK
-                        || (!(shift.copies() && (shift.kind() == ListedMove.Kind.LEADER || hasRestingNodes()))
-                                && sureLoad(slot(shift.from(), group)) > full
-                                && loadAfter(gainer, shift) <= full));
+                && (mayWork || fillsAVacancy(shift) || work(shift.seat().kernel()) < LEAST_WORK);
     }
 
-    /** Whether slow nodes are being kept empty, which leaves the counts uneven on purpose. */
-    boolean hasRestingNodes() {
-        return !resting.nodes().isEmpty();
+    /** Whether a lead goes from a node with more working kernels than loops to one with fewer, as after that one's rest. */
+    private boolean fillsAVacancy(Shift shift) {
+        return shift.kind() == ListedMove.Kind.LEADER
+                && workingLeads(shift.from()) > row(shift.from()).loops
+                && workingLeads(shift.to()) < row(shift.to()).loops
+                && isKnown(shift.to())
+                && loadAfter(gainer(shift), shift) < load(leaderOf(shift.seat())) + LEAST_WORK;
+    }
+
+    private long workingLeads(int node) {
+        return row(node).leads.keySet().stream()
+                .filter(kernel -> work(kernel) >= LEAST_WORK)
+                .count();
     }
 
     /** The busiest first. */
@@ -155,7 +190,29 @@ public final class LoadTable {
     }
 
     boolean isOverloaded(Slot slot) {
-        return sureLoad(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+        return isOfFollowers(slot) ? hasStayedSlow(slot.node) : sureLoad(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+    }
+
+    boolean isBehind(Slot slot) {
+        return behindMillis(slot) > 0;
+    }
+
+    /** The first words of a reason to relieve a loop, if it is behind. */
+    String explainLag(Slot slot) {
+        return isBehind(slot) ? "work had waited for " + behindMillis(slot) / 1000 + " s, and " : "";
+    }
+
+    /** For how long a kernel that runs there has had more work than it could do, or zero. */
+    private int behindMillis(Slot slot) {
+        Row row = row(slot.node);
+        return measurements.of(slot.node).kernels().stream()
+                .filter(work -> slot.loop
+                        == (row.separatesFollowers
+                                ? row.leads.getOrDefault(work.kernel(), -1)
+                                : ClusterMetadata.loopOf(work.kernel(), row.loops)))
+                .mapToInt(work -> work.behindMillis().orElse(0))
+                .max()
+                .orElse(0);
     }
 
     /** Its load, without the part that may only show how machines differ. */
@@ -174,7 +231,7 @@ public final class LoadTable {
     }
 
     double loadAfter(Slot slot, Shift shift) {
-        return load(slot) + slowness(slot.node) * (workOn(shift.result(), slot.node) - workOn(shift.seat(), slot.node));
+        return load(slot) + slowness(slot.node) * (workIn(shift.result(), slot) - workIn(shift.seat(), slot));
     }
 
     /** How far its load has lately varied, either way. */
@@ -207,11 +264,16 @@ public final class LoadTable {
     }
 
     Slot leaderOf(ReplicaSet seat) {
-        return slot(seat.replicas().getFirst(), seat.kernel());
+        return slot(seat, seat.replicas().getFirst());
     }
 
     public double slowness(int node) {
         return row(node).slowness;
+    }
+
+    /** Whether a node runs much better than a slow one of its region. */
+    boolean isFaster(int node, int slowNode) {
+        return row(node).speeds.isFaster(measurements.of(node), measurements.of(slowNode));
     }
 
     boolean hasStayedSlow(int node) {
@@ -241,8 +303,29 @@ public final class LoadTable {
         return Objects.requireNonNull(usableByRegion.get(row(node).region));
     }
 
-    Slot slot(int node, int group) {
-        return new Slot(node, ClusterMetadata.loopOf(group, row(node).work.length));
+    /** Where a node's replica runs, or would. */
+    Slot slot(ReplicaSet seat, int node) {
+        Row row = row(node);
+        int usual = ClusterMetadata.loopOf(seat.kernel(), row.loops);
+        if (!row.separatesFollowers || seat.kernel() == ClusterMetadata.KEEPERS) {
+            return new Slot(node, usual);
+        }
+        int ofFollowers = row.work.length - 1;
+        if (seat.replicas().getFirst() != node) {
+            return new Slot(node, ofFollowers);
+        }
+        return new Slot(
+                node,
+                Objects.requireNonNullElseGet(
+                        row.leads.get(seat.kernel()),
+                        () -> IntStream.concat(IntStream.of(usual), IntStream.range(0, ofFollowers))
+                                .boxed()
+                                .min(Comparator.comparingInt(loop -> Collections.frequency(row.leads.values(), loop)))
+                                .orElseThrow()));
+    }
+
+    Slot gainer(Shift shift) {
+        return slot(shift.result(), shift.to());
     }
 
     /** What a group's leader does, on a machine of the usual speed. */
@@ -274,23 +357,37 @@ public final class LoadTable {
         return share(seat, node) * work(seat.kernel());
     }
 
+    private double workIn(ReplicaSet seat, Slot slot) {
+        return slot(seat, slot.node).equals(slot) ? workOn(seat, slot.node) : 0;
+    }
+
+    private boolean isOfFollowers(Slot slot) {
+        return row(slot.node).separatesFollowers && slot.loop == row(slot.node).work.length - 1;
+    }
+
     /** Slow nodes are meant to do nothing, so they have no part in the mean. */
     private double mean(List<Integer> nodes, Function<Row, double[]> byLoop) {
         List<Row> all = nodes.stream().map(this::row).toList();
-        double sum = all.stream().map(byLoop).flatMapToDouble(Arrays::stream).sum();
+        double sum = all.stream()
+                .flatMapToDouble(
+                        row -> Arrays.stream(byLoop.apply(row), 0, row.work.length - (row.separatesFollowers ? 1 : 0)))
+                .sum();
         return sum
                 / Math.max(
                         1,
                         all.stream()
                                 .filter(row -> row.slowness == 1)
-                                .mapToInt(row -> row.work.length)
+                                .mapToInt(Row::loops)
                                 .sum());
     }
 
     private void add(ReplicaSet seat, int sign) {
         for (int node : seat.replicas()) {
             if (isUsable(node)) {
-                int loop = slot(node, seat.kernel()).loop;
+                int loop = slot(seat, node).loop;
+                if (seat.replicas().getFirst() == node && seat.kernel() != ClusterMetadata.KEEPERS) {
+                    row(node).leads.compute(seat.kernel(), (_, _) -> sign > 0 ? loop : null);
+                }
                 row(node).work[loop] += sign * workOn(seat, node);
                 row(node).led[loop] += seat.replicas().getFirst() == node ? sign * vatWork(seat.kernel()) : 0;
                 row(node).excused[loop] += sign * workOn(seat, node) * excusedPart(seat.kernel());
@@ -313,12 +410,15 @@ public final class LoadTable {
                 / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
     }
 
-    /** How much of a group's work falls to a node. */
-    private static double share(ReplicaSet seat, int node) {
+    /** How much of a group's work falls to its loop on a node. */
+    private double share(ReplicaSet seat, int node) {
         if (!seat.replicas().contains(node)) {
             return 0;
         }
-        return seat.replicas().getFirst() == node || seat.kernel() == ClusterMetadata.KEEPERS ? 1 : FOLLOWER_SHARE;
+        if (seat.replicas().getFirst() == node || seat.kernel() == ClusterMetadata.KEEPERS) {
+            return 1;
+        }
+        return FOLLOWER_SHARE / (row(node).separatesFollowers ? (Placement.SPREAD_REGIONS - 1) * row(node).loops : 1);
     }
 
     private List<Slot> slots(int node) {

@@ -28,6 +28,9 @@ public final class Measurements {
     final Map<Integer, DiskReport> disks = new HashMap<>();
     private final Map<Integer, Integer> reportCounts = new HashMap<>();
 
+    /** For each node that has been behind, how many more reports must show that it keeps up. */
+    private final Map<Integer, Integer> probations = new HashMap<>();
+
     public void add(int node, DiskReport disk) {
         disks.put(node, disk);
     }
@@ -35,10 +38,26 @@ public final class Measurements {
     public void add(int node, LoadReport report) {
         nodes.put(node, report);
         reportCounts.merge(node, 1, (count, _) -> Math.min(LoadHistory.WORK_PERIODS, count + 1));
+        probations.computeIfPresent(node, (_, left) -> left > 1 ? left - 1 : null);
+        if (report.isBehind()) {
+            probations.put(node, LoadHistory.WORK_PERIODS);
+        }
         for (LoadReport.Work work : report.kernels()) {
             Measured last = kernels.get(work.kernel());
             kernels.put(work.kernel(), new Measured(node, work, last == null ? 0 : Math.max(0, last.awaited - 1)));
         }
+    }
+
+    /** The share of a core that a kernel takes on its leader's loop. One that is behind counts as taking all of it. */
+    public double demand(int kernel) {
+        Measured measured = kernels.get(kernel);
+        return measured == null
+                ? 0
+                : measured.work.isBehind() ? 1 : measured.work.whole().median() / 1e6;
+    }
+
+    boolean hasBeenBehind(int node) {
+        return probations.containsKey(node);
     }
 
     /** Notes that vats are about to leave a kernel, or to come to it. */

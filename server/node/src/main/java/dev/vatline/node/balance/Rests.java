@@ -1,8 +1,11 @@
 package dev.vatline.node.balance;
 
-import java.util.HashMap;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -44,10 +47,23 @@ public final class Rests {
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toUnmodifiableSet());
         }
+
+        void write(Encoder out, long nowMillis) {
+            out.list(
+                    List.copyOf(rests.entrySet()),
+                    (each, to) -> to.number(each.getKey())
+                            .number(nowMillis - each.getValue().sinceMillis)
+                            .number(each.getValue().lengthMillis));
+        }
+
+        void read(Decoder in, long writtenMillis) {
+            in.list(from -> Map.entry(from.count(), new Rest(writtenMillis - from.number(), from.number())))
+                    .forEach(each -> rests.put(each.getKey(), each.getValue()));
+        }
     }
 
-    private final Book groups = new Book(15_000, new HashMap<>());
-    private final Book nodes = new Book(300_000, new HashMap<>());
+    private final Book groups = new Book(15_000, new TreeMap<>());
+    private final Book nodes = new Book(300_000, new TreeMap<>());
 
     public void moved(int group, long nowMillis) {
         groups.add(group, nowMillis);
@@ -59,5 +75,19 @@ public final class Rests {
 
     public Resting resting(long nowMillis) {
         return new Resting(groups.resting(nowMillis), nodes.resting(nowMillis));
+    }
+
+    /** It has each rest's age, since another process has another steady clock. */
+    public void write(Encoder out, long nowMillis) {
+        groups.write(out, nowMillis);
+        nodes.write(out, nowMillis);
+    }
+
+    /** Reads rests that were written at a moment of this process's steady clock. */
+    public static Rests read(Decoder in, long writtenMillis) {
+        Rests rests = new Rests();
+        rests.groups.read(in, writtenMillis);
+        rests.nodes.read(in, writtenMillis);
+        return rests;
     }
 }

@@ -11,7 +11,7 @@ final class StepPrice {
     private static final double MACHINES_DIFFER_BY = 2;
 
     /** A kernel whose own work takes this share of a loop is fully busy, since sockets and followers take the rest. */
-    static final double BUSY_SHARE = 0.5;
+    private static final double BUSY_SHARE = 0.5;
 
     private final double micros;
 
@@ -22,7 +22,7 @@ final class StepPrice {
 
     /** The part of a kernel's time that cannot be put down to its machine: at least half if it is idle, and all if it is busy. */
     double surePart(LoadReport.Work work) {
-        double idleness = Math.max(0, 1 - work.whole().median() / 1e6 / BUSY_SHARE);
+        double idleness = work.isBehind() ? 0 : Math.max(0, 1 - work.whole().median() / 1e6 / BUSY_SHARE);
         double atUsualPrice =
                 micros * work.stepsPerSecond() / Math.max(1, work.inVats().median());
         return Math.clamp(atUsualPrice, Math.pow(MACHINES_DIFFER_BY, -idleness), 1);

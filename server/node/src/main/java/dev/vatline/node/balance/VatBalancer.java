@@ -25,7 +25,7 @@ public final class VatBalancer {
     /** A loop may lead this much more than the mean, and is filled to half as much more. */
     private static final double TOLERANCE = 0.12;
 
-    private static final int MOST_PORTIONS = 8;
+    private static final int MOST_PORTIONS = 32;
 
     private final Rests rests = new Rests();
     private final Map<Integer, Double> workAtOrder = new HashMap<>();
@@ -111,11 +111,12 @@ public final class VatBalancer {
                 excess -= work;
             }
         }
-        String reason = String.format(
-                Locale.ROOT,
-                "vats took %.0f%% of a core on its node, against a mean of %.0f%%",
-                100 * table.led(source),
-                100 * table.meanLed(source));
+        String reason = table.explainLag(source)
+                + String.format(
+                        Locale.ROOT,
+                        "vats took %.0f%% of a core on its node, against a mean of %.0f%%",
+                        100 * table.led(source),
+                        100 * table.meanLed(source));
         return portions.isEmpty() ? Optional.empty() : Optional.of(new ShedOrder(giver.kernel(), portions, reason));
     }
 

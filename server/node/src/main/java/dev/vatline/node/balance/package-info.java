@@ -6,6 +6,7 @@
  * <ul>
  *   <li>It only proposes moves, so a wrong measurement costs speed and no answer.
  *   <li>A group that was moved for load is left alone until it has been measured in its new place.
+ *   <li>It gives no work to a node whose kernel is behind.
  * </ul>
  */
 package dev.vatline.node.balance;

@@ -7,6 +7,9 @@ public record ShedOrder(int kernel, List<Portion> portions, String reason) {
     /** The work leaves evenly over this long. So a node that has just started compiles under a light load, and few calls meet a move. */
     public static final int SECONDS = 9;
 
+    /** The same for a kernel that is behind, whose backlog grows meanwhile. */
+    public static final int SECONDS_IF_BEHIND = 3;
+
     /**
      * What one other kernel should get, in thousandths of the work.
      *

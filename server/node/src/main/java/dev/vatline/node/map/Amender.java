@@ -3,6 +3,7 @@ package dev.vatline.node.map;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.Surroundings;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.Labels;
 import dev.vatline.node.metadata.Layout;
@@ -52,7 +53,8 @@ final class Amender {
         retirements = new Retirements(draft, roll);
     }
 
-    static ClusterMetadata amend(ClusterMetadata metadata, MetadataChange amendment, CheckIns roll) throws Objection {
+    static ClusterMetadata amend(ClusterMetadata metadata, MetadataChange amendment, CheckIns roll, Measurements loads)
+            throws Objection {
         Amender amender = new Amender(new MetadataDraft(metadata), roll);
         switch (amendment) {
             case MetadataChange.Add add -> amender.add(add.name(), add.region(), add.zone(), add.address());
@@ -90,7 +92,7 @@ final class Amender {
                 raise.unclearNames().ifPresent(amender.draft.unclearNames::addAll);
             }
             case MetadataChange.Retire(List<Integer> kernels, String region) ->
-                amender.retirements.start(kernels, region);
+                amender.retirements.start(kernels, region, loads);
             case MetadataChange.Keep(List<Integer> kernels) -> amender.retirements.cancel(kernels);
             case MetadataChange.Emptied(int kernel) -> amender.retirements.close(kernel);
         }

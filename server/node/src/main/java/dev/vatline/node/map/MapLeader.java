@@ -77,7 +77,8 @@ public final class MapLeader {
     private final FolderDoubts folders;
     private final List<ReplicaSet> settled = new ArrayList<>();
     private final Measurements measurements = new Measurements();
-    private final Rests rests = new Rests();
+    private final SavedRests savedRests;
+    private final Rests rests;
     private final PlanningPace pace = new PlanningPace();
     private final VatBalancer vats = new VatBalancer(measurements);
     private final List<ListedMove> vatMoves = new ArrayList<>();
@@ -113,6 +114,8 @@ public final class MapLeader {
         this.outlet = outlet;
         folderIds = new FolderIds(leadership);
         moveLog = new MoveLog(leadership.rows());
+        savedRests = new SavedRests(leadership.rows(), loop);
+        rests = savedRests.read();
         records = new KernelRecords(leadership);
         lost = new LostVersions(leadership.rows());
         auditLog = new KeeperEntries(leadership.rows());
@@ -367,7 +370,7 @@ public final class MapLeader {
             roll.forgetUndecided();
         }
         try {
-            ClusterMetadata next = Amender.amend(latest, amendment, roll);
+            ClusterMetadata next = Amender.amend(latest, amendment, roll, measurements);
             if (hasAdministrator(latest, denials) && !hasAdministrator(next, denials)) {
                 throw new Amender.Objection("every other token that can administer and never expires was revoked"
                         + " without the map: create another first");
@@ -448,7 +451,7 @@ public final class MapLeader {
                 var revocation = new MetadataChange.Revoke(denied.name());
                 try {
                     next = list(
-                            Amender.amend(next, revocation, roll),
+                            Amender.amend(next, revocation, roll, measurements),
                             sender.grant().holder(),
                             revocation);
                 } catch (Amender.Objection objection) {
@@ -575,6 +578,9 @@ public final class MapLeader {
         moves.forEach(move -> LOG.info("Moving {}", move.describe()));
         moveLog.add(vatMoves);
         moveLog.add(moves);
+        if (!moves.isEmpty()) {
+            savedRests.put(rests, latest.clusterVersion());
+        }
         ClusterMetadata next = draft.finish();
         if (next.version() > latest.version()) {
             commit(next, _ -> {});

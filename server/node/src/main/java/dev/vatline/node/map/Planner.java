@@ -73,7 +73,12 @@ final class Planner {
             }
         }
         draft.liveSeats().forEach(seat -> count(seat, 1));
-        loads = new LoadTable(usableByRegion, draft.liveSeats(), measurements, rests.resting(roll.nowMillis()));
+        loads = new LoadTable(
+                usableByRegion,
+                draft.liveSeats(),
+                measurements,
+                draft.layout.placement(),
+                rests.resting(roll.nowMillis()));
         room = loads.room();
     }
 
@@ -591,8 +596,10 @@ final class Planner {
         }
     }
 
+    /** Until the cluster is calm, a busy kernel may not have been measured, and would pass for an idle one. */
     private boolean mayEven(Shift shift) {
-        return isSteady(shift.seat())
+        return roll.isCalm()
+                && isSteady(shift.seat())
                 && !retirements.isClosed(shift.seat().kernel())
                 && loads.allows(shift)
                 && roll.allows(shift.result());

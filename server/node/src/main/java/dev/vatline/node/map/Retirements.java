@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.map.Amender.Objection;
 import dev.vatline.node.metadata.Labels;
 import dev.vatline.platform.wire.Alias;
@@ -12,11 +13,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The changes to the metadata that retire kernels, and open them again. */
 record Retirements(MetadataDraft draft, CheckIns roll) {
+    /** Kernels count as equally busy within this share of a core. */
+    private static final double LOAD_STEP = 0.05;
+
     /** @param region where their heirs are, or empty for each one's own */
-    void start(List<Integer> kernels, String region) throws Objection {
+    void start(List<Integer> kernels, String region, Measurements loads) throws Objection {
         for (int kernel : new TreeSet<>(kernels)) {
             if (kernel >= draft.kernels().size()) {
                 throw new Objection("there is no kernel " + kernel);
@@ -25,7 +30,7 @@ record Retirements(MetadataDraft draft, CheckIns roll) {
             if (draft.replaced.get(kernel) instanceof Retiree earlier
                     && !region.isEmpty()
                     && !region.equals(regionOf(earlier.heir()))) {
-                put(earlier.withHeir(chooseHeir(seat, region, kernels)));
+                put(earlier.withHeir(chooseHeir(seat, region, kernels, loads)));
             }
             if (draft.replaced.containsKey(kernel)) {
                 continue;
@@ -33,7 +38,7 @@ record Retirements(MetadataDraft draft, CheckIns roll) {
             if (seat.isGone()) {
                 throw new Objection("kernel %d has been abandoned".formatted(kernel));
             }
-            int heir = chooseHeir(seat, region, kernels);
+            int heir = chooseHeir(seat, region, kernels, loads);
             put(Retiree.starting(kernel, heir));
             retirees().stream().filter(other -> other.heir() == kernel).forEach(other -> put(other.withHeir(heir)));
         }
@@ -120,7 +125,9 @@ record Retirements(MetadataDraft draft, CheckIns roll) {
         return count;
     }
 
-    private int chooseHeir(ReplicaSet seat, String region, List<Integer> retiring) throws Objection {
+    /** The idlest, counting the work that earlier retirements are still to bring it. */
+    private int chooseHeir(ReplicaSet seat, String region, List<Integer> retiring, Measurements loads)
+            throws Objection {
         List<Integer> candidates = staying(region.isEmpty() ? seat.region() : region).stream()
                 .filter(kernel -> !retiring.contains(kernel))
                 .toList();
@@ -132,14 +139,21 @@ record Retirements(MetadataDraft draft, CheckIns roll) {
                     .formatted(seat.kernel(), candidates));
         }
         return running.stream()
-                .min(Comparator.comparingLong(kernel -> retirees().stream()
-                        .filter(retiree -> retiree.heir() == kernel)
-                        .count()))
+                .min(Comparator.<Integer>comparingInt(
+                                kernel -> (int) (Stream.concat(Stream.of(kernel), leavingTo(kernel))
+                                                .mapToDouble(loads::demand)
+                                                .sum()
+                                        / LOAD_STEP))
+                        .thenComparingLong(kernel -> leavingTo(kernel).count()))
                 .orElseThrow(() -> new Objection(
                         region.isEmpty()
                                 ? "no kernel would be left in %s, so its vats must go to another region: name that with --into"
                                         .formatted(seat.region())
                                 : "the region %s has no kernel that stays".formatted(Labels.printable(region))));
+    }
+
+    private Stream<Integer> leavingTo(int heir) {
+        return retirees().stream().filter(retiree -> retiree.heir() == heir).map(Retiree::kernel);
     }
 
     private List<Integer> staying(String region) {

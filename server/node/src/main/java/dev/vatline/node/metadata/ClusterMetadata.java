@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -246,8 +248,11 @@ public record ClusterMetadata(
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
     }
 
-    /** The kernels to retire when a node leaves its region, or has left: at most one node's share, and first those that it leads. */
-    public List<Integer> kernelsTooManyWithout(String name) {
+    /**
+     * The kernels to retire when a node leaves its region, or has left: at most one node's share. Those that it leads come first, and
+     * then those of the nodes that lead the most, so that the leads stay even. Of those, the idlest is taken.
+     */
+    public List<Integer> kernelsTooManyWithout(String name, IntToDoubleFunction work) {
         ClusterMap.Member leaving = map.nodes().stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
@@ -262,13 +267,23 @@ public record ClusterMetadata(
                 .count();
         List<ReplicaSet> staying = map.openKernels().stream()
                 .filter(seat -> seat.region().equals(leaving.region()))
-                .sorted(Comparator.comparing(seat -> seat.replicas().getFirst() != leaving.id()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         long surplus = others == 0 ? 0 : staying.size() - (others + sharesKeptAfter(leaving)) * layout.kernelsPerNode();
-        return staying.stream()
-                .map(ReplicaSet::kernel)
-                .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
-                .toList();
+        List<Integer> retiring = new ArrayList<>();
+        while (retiring.size() < Math.clamp(surplus, 0, layout.kernelsPerNode())) {
+            List<Integer> leaders =
+                    staying.stream().map(seat -> seat.replicas().getFirst()).toList();
+            ReplicaSet next = Collections.min(
+                    staying,
+                    Comparator.<ReplicaSet, Boolean>comparing(
+                                    seat -> seat.replicas().getFirst() != leaving.id())
+                            .thenComparingInt(seat -> -Collections.frequency(
+                                    leaders, seat.replicas().getFirst()))
+                            .thenComparingDouble(seat -> work.applyAsDouble(seat.kernel())));
+            staying.remove(next);
+            retiring.add(next.kernel());
+        }
+        return retiring;
     }
 
     /** How many drains in a node's region came after its own, and retired nothing. Their shares are not its to retire. */

@@ -6,6 +6,7 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.balance.Decision;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
+import dev.vatline.node.balance.Shift;
 import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.balance.VatChoice;
 import dev.vatline.node.load.DiskReport;
@@ -27,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
@@ -68,24 +70,38 @@ final class ModelCluster {
     /** False while moves take longer than a second. */
     boolean settles = true;
 
+    /** The seconds of work that wait in each kernel. */
+    final Map<Integer, Double> backlogs = new HashMap<>();
+
     ClusterMetadata metadata;
     int vatsMoved;
 
+    private final boolean separatesFollowers;
     private final Random random;
-    private final CheckIns roll;
-    private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
     private final Map<Integer, LoadHistory> histories = new HashMap<>();
-    private final VatBalancer vatBalancer = new VatBalancer(measurements);
     private final Set<Long> refused = new HashSet<>();
+    private final Map<Integer, Long> spells = new HashMap<>();
+    private CheckIns roll;
+    private Measurements measurements;
+    private VatBalancer vatBalancer;
     private long seconds;
 
     ModelCluster(Layout layout, int nodesPerRegion, long seed) {
-        this(layout, Collections.nCopies(nodesPerRegion, ""), seed);
+        this(layout, nodesPerRegion, seed, false);
+    }
+
+    ModelCluster(Layout layout, int nodesPerRegion, long seed, boolean separatesFollowers) {
+        this(layout, Collections.nCopies(nodesPerRegion, ""), seed, separatesFollowers);
     }
 
     /** Each region has one node for each item of {@code zones}. */
     ModelCluster(Layout layout, List<String> zones, long seed) {
+        this(layout, zones, seed, false);
+    }
+
+    private ModelCluster(Layout layout, List<String> zones, long seed, boolean separatesFollowers) {
+        this.separatesFollowers = separatesFollowers;
         random = new Random(seed);
         List<Founding.Founder> founders = new ArrayList<>();
         for (String region : List.of("eu", "us", "asia")) {
@@ -94,12 +110,35 @@ final class ModelCluster {
             }
         }
         metadata = Founding.metadata("test", layout, Tokens.digest("secret"), founders);
-        roll = new CheckIns(0, 1000, DEAD_AFTER_SECONDS * 1000L, new FolderDoubts(metadata.map(), _ -> false));
+        restartAll();
         run(1);
     }
 
+    /** Every node forgets what it has measured, and the map gets a new leader. */
+    void restartAll() {
+        roll = new CheckIns(
+                1000 * seconds, 1000, DEAD_AFTER_SECONDS * 1000L, new FolderDoubts(metadata.map(), _ -> false));
+        measurements = new Measurements();
+        vatBalancer = new VatBalancer(measurements);
+        histories.clear();
+    }
+
     void amend(MetadataChange amendment) throws Amender.Objection {
-        metadata = Amender.amend(metadata, amendment, roll);
+        metadata = Amender.amend(metadata, amendment, roll, measurements);
+    }
+
+    /** Takes a share of a machine's time, which its probe shows and its turns feel. */
+    void starve(int node, int percent) {
+        stalledPercent.put(node, percent);
+        IntToDoubleFunction others = unseenFactor;
+        unseenFactor = each -> each == node ? 100.0 / (100 - percent) : others.applyAsDouble(each);
+    }
+
+    /** Moves a replica behind the planner's back. */
+    void place(ReplicaSet seat, int from, int to) {
+        MetadataDraft draft = new MetadataDraft(metadata);
+        draft.put(new Shift(seat, from, to).result());
+        metadata = draft.finish();
     }
 
     void fillDisk(int node) {
@@ -175,7 +214,7 @@ final class ModelCluster {
 
     private void checkIn() {
         double[] works = works();
-        Map<Integer, Map<Integer, BusyShare>> led = new HashMap<>();
+        Map<Integer, Map<Integer, LoadHistory.Period>> led = new HashMap<>();
         for (ReplicaSet seat : kernels()) {
             int leader = seat.replicas().getFirst();
             double measured = works[seat.kernel()]
@@ -185,10 +224,12 @@ final class ModelCluster {
             led.computeIfAbsent(leader, _ -> new HashMap<>())
                     .put(
                             seat.kernel(),
-                            new BusyShare(
-                                    Math.min(1, measured),
-                                    Math.min(1, measured),
-                                    STEPS_PER_CORE * works[seat.kernel()]));
+                            new LoadHistory.Period(
+                                    new BusyShare(
+                                            Math.min(1, measured),
+                                            Math.min(1, measured),
+                                            STEPS_PER_CORE * works[seat.kernel()]),
+                                    behindMillis(seat.kernel(), measured)));
         }
         for (Member node : metadata.map().nodes()) {
             if (node.standing() != Standing.REMOVED && !down.contains(node.name())) {
@@ -201,10 +242,18 @@ final class ModelCluster {
         roll.advance(metadata.map(), 1000 * seconds);
     }
 
-    private void report(int node, Map<Integer, BusyShare> led) {
+    /** Works a second off the kernel's backlog. */
+    private long behindMillis(int kernel, double work) {
+        double backlog = backlogs.merge(kernel, 0.0, (last, _) -> Math.max(0, last + work - 1));
+        return spells.merge(kernel, 0L, (last, _) -> backlog > 0 ? last + 1000 : 0);
+    }
+
+    private void report(int node, Map<Integer, LoadHistory.Period> led) {
         var speed = new Speed(stalledPercent.getOrDefault(node, 0), 20_000L * computeFactors.getOrDefault(node, 1));
         LoadHistory history = histories.computeIfAbsent(
-                node, _ -> new LoadHistory(metadata.layout().kernelsPerNode()));
+                node,
+                _ -> new LoadHistory(
+                        metadata.layout().kernelsPerNode(), separatesFollowers ? Optional.of(1) : Optional.empty()));
         measurements.add(node, history.add(speed, led));
     }
 }

@@ -231,7 +231,7 @@ class PlacementByLoadTest {
     @Test
     void onSixHundredNodesTheHottestKernelsAndTheMapShareNoNode() {
         ModelCluster cluster = new ModelCluster(USUAL, 200, 1);
-        cluster.work = kernel -> kernel % 200 < 3 ? 0.8 - 0.15 * (kernel % 200) : 0.05;
+        cluster.work = kernel -> kernel % 200 < 3 ? 0.9 - 0.05 * (kernel % 200) : 0.05;
         cluster.noise = 0.1;
         cluster.run(150);
 

@@ -90,8 +90,8 @@ final class AccountsCase {
     private void drainANode() {
         String name = cluster.nodes().getLast().name();
         try (Inspector operator = new Inspector(cluster.operatorOptions())) {
-            List<Integer> surplus =
-                    operator.awaitMetadata(Results.PATIENCE, _ -> {}).kernelsTooManyWithout(name);
+            List<Integer> surplus = operator.awaitMetadata(Results.PATIENCE, _ -> {})
+                    .kernelsTooManyWithout(name, operator.health()::busiestVatsCores);
             long vats = vatsOf(operator.health(), surplus);
             long startNanos = System.nanoTime();
             operator.amend(new MetadataChange.Drain(name));

@@ -98,6 +98,6 @@ class DrainsAfterALossTest {
     }
 
     private List<Integer> surplusWithout(String node) {
-        return world.leaderOf(0).metadata().kernelsTooManyWithout(node);
+        return world.leaderOf(0).metadata().kernelsTooManyWithout(node, _ -> 0);
     }
 }

@@ -238,7 +238,7 @@ class RetirementTest {
     @Test
     void aRetiredKernelStaysClosedUntilItsRegionGrows() {
         retire("", 1);
-        world.run(Duration.ofSeconds(10));
+        world.run(Duration.ofSeconds(20));
         assertThat(world.map().openKernels()).extracting(ReplicaSet::kernel).containsExactly(0, 2, 3);
 
         operator.amend(new MetadataChange.Drain("east-1"));

@@ -3,6 +3,7 @@ package dev.vatline.simulator.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Operator;
@@ -24,7 +25,10 @@ class WholeMoveTest {
         assertThat(world.map().kernel(kernel).leaving()).isEmpty();
         assertThat(operator.health().nodesOnNewFolders())
                 .containsExactly(targets.getFirst().name());
-        assertThat(targets).allMatch(this::hasOpenedIt);
+        assertThat(world.map().kernel(kernel).replicas())
+                .hasSize(3)
+                .allMatch(node -> world.map().node(node).standing() == Standing.ACTIVE
+                        && hasOpenedIt(world.nodes().get(node)));
     }
 
     @Test
