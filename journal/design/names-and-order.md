@@ -58,7 +58,7 @@ It needs cluster version 7, and `NameRequests` chooses between the two ways.
 - A kernel that is silent for six seconds, or that cannot reach the shard for four, may have a creation that a miss passes.
 - A request that finds a vat does not wait. So it can pass another caller's `end`, and a creation that follows that `end`.
 - A creation does not wait. So two creations of a name from different kernels have no order. If the one from the miss's own kernel arrives first, the miss fails.
-- Nothing says whether another kernel's creation was sent before a miss or after it. So an `end` does not wait, and can pass a creation. At first it waited like a lookup. An independent test then lost 60 of 60 accounts that were made after the `end` was sent, where 0.6.0 lost 10, and 33 of 33 that were made three seconds later while a node was down. A `NoSuchVat` can be seen and repeated, and an ended vat cannot.
+- Nothing says whether another kernel's creation was sent before a miss or after it. So an `end` does not wait, and can pass a creation. At first it waited like a lookup. An independent test then lost 60 of 60 accounts that were made after the `end` was sent, where 0.6.0 lost 10, and 33 of 33 that were made three seconds later while a node was down. A `NoSuchVat` can be seen and repeated, and an ended vat cannot. A creation that passes an `end` is [spared by other means](ends-and-creations.md).
 - Beside a region that is cut off, a miss took 14 s: eight for the gatherer and six for each shard. At 200 misses a second they filled their session's window, and its other calls took up to 9 s.
 - A `list` cannot tell that it lacks a name. It would have to wait for every creation in the cluster, and so for the whole of any bulk creation. It would then show its own caller's later requests.
 - A kernel that the gathering host's map does not have yet is not asked.

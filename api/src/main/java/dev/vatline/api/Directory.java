@@ -42,6 +42,9 @@ public interface Directory {
      */
     Promise<List<Entry>> list(String prefix, String after, int limit);
 
-    /** Ends a vat: its state is discarded, references to its objects break, and its name becomes free. */
+    /**
+     * Ends a vat: its state is discarded, references to its objects break, and its name becomes free. It fails with
+     * {@code EndOvertaken}, and ends nothing, if it finds a vat that may have been created after it was sent.
+     */
     Promise<Void> end(String name);
 }

@@ -10,6 +10,7 @@ import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.host.Hosting;
 import dev.vatline.kernel.host.Ringing;
 import dev.vatline.kernel.host.Shortlist;
+import dev.vatline.kernel.link.ClockedPackets;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Repair;
@@ -47,6 +48,7 @@ final class KernelStateMachine implements Kernel {
     private final Alarms alarms;
     private final Hosting hosting;
     private final Protocol protocol;
+    private final ClockedPackets clockedPackets;
     private final Ringing ringing;
 
     private Pressure pressure = Pressure.NONE;
@@ -71,6 +73,7 @@ final class KernelStateMachine implements Kernel {
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
         protocol = hosting.protocol;
+        clockedPackets = new ClockedPackets(protocol.endClock, protocol.links);
         ringing = new Ringing(store, agenda, alarms, hosting.scheduler);
     }
 
@@ -127,7 +130,7 @@ final class KernelStateMachine implements Kernel {
         long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
         agenda.workFor(RunQueue.flowOf(peer));
-        protocol.router.receive(peer, packet, isFinal);
+        protocol.router.receive(peer, clockedPackets.takeClock(packet), isFinal);
         workNanos += pressure.nanos() - startNanos;
     }
 
@@ -234,6 +237,7 @@ final class KernelStateMachine implements Kernel {
         List<Output> outputs = new ArrayList<>();
         hosting.moving.seal(pressure);
         protocol.links.seal(pressure.packetGapMillis(), outputs);
+        clockedPackets.addClock(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
         agenda.seal();

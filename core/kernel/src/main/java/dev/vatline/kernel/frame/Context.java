@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grant what the client that sent it to a host may do
  * @param id of the chain's first message, from cluster version 5 on. Its sender saved it, so it outlasts a restore.
+ * @param stamp of a request to create or end a vat, from cluster version 7 on, and otherwise zero
  */
 public record Context(
         @Nullable Trace trace,
@@ -19,27 +20,30 @@ public record Context(
         @Nullable Charge charge,
         @Nullable CallId id,
         @Nullable Requester requester,
-        @Nullable Sender sender) {
+        @Nullable Sender sender,
+        long stamp) {
     private static final int TRACED = 1;
     private static final int IDENTIFIED = 2;
     private static final int REQUESTED = 4;
     private static final int SENT = 8;
+    private static final int STAMPED = 16;
 
     public Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
-        this(trace, grant, charge, null, null, null);
+        this(trace, grant, charge, null, null, null, 0);
     }
 
     /** For the rest of the chain, whose messages have the next serial numbers. */
     public Context ofRest(@Nullable Trace turn) {
         CallId next = id == null ? null : id.next();
-        return new Context(turn, grant, charge, next, requester, null);
+        return new Context(turn, grant, charge, next, requester, null, 0);
     }
 
     void write(Encoder out) {
         out.tag((trace == null ? 0 : TRACED)
                 | (id == null ? 0 : IDENTIFIED)
                 | (requester == null ? 0 : REQUESTED)
-                | (sender == null ? 0 : SENT));
+                | (sender == null ? 0 : SENT)
+                | (stamp == 0 ? 0 : STAMPED));
         if (trace != null) {
             trace.write(out);
         }
@@ -52,15 +56,19 @@ public record Context(
         if (sender != null) {
             sender.write(out);
         }
+        if (stamp != 0) {
+            out.number(stamp);
+        }
         out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
 
     static Context read(Decoder in) {
-        int parts = in.below(2 * SENT);
+        int parts = in.below(2 * STAMPED);
         Trace trace = (parts & TRACED) == 0 ? null : Trace.read(in);
         CallId id = (parts & IDENTIFIED) == 0 ? null : new CallId(in.number(), in.name());
         Requester requester = (parts & REQUESTED) == 0 ? null : Requester.read(in);
         Sender sender = (parts & SENT) == 0 ? null : Sender.read(in);
-        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester, sender);
+        long stamp = (parts & STAMPED) == 0 ? 0 : in.amount();
+        return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester, sender, stamp);
     }
 }

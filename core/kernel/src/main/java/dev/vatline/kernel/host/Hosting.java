@@ -98,6 +98,7 @@ public final class Hosting {
         protocol = new Protocol(
                 store, settings, agenda, alarms, vats, this::receiveMove, this::failures, surroundings::isRestored);
         protocol.sending.needsCaller = surroundings::needsCaller;
+        protocol.sending.changeIn = surroundings::changeIn;
         protocol.connections.isStopped = moves::isStopped;
         protocol.connections.isAwaited = moves::isAwaited;
         protocol.kinSweep.isMoving = vat -> moves.leaving.has(vat) || moves.arriving.has(vat);

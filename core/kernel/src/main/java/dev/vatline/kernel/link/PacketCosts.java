@@ -5,6 +5,8 @@ public final class PacketCosts {
     private PacketCosts() {}
 
     public static long of(byte[] packet) {
-        return Packet.decode(packet).chunks().stream().mapToLong(Chunk::cost).sum();
+        return Packet.decode(ClockedPackets.withoutClock(packet)).chunks().stream()
+                .mapToLong(Chunk::cost)
+                .sum();
     }
 }

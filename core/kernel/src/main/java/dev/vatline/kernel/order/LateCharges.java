@@ -86,7 +86,8 @@ final class LateCharges {
                 isEmpty ? null : charge,
                 context.id(),
                 context.requester(),
-                context.sender());
+                context.sender(),
+                context.stamp());
     }
 
     /** Gives a source back all that it has counted for a call. */

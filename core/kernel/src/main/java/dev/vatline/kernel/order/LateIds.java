@@ -45,7 +45,8 @@ public record LateIds(Store store, Space space) {
         var id = new CallId(
                 mix(place, contentOf(call)), Names.of(store.kernel(), Names.FIRST_SERIAL, Names.Kind.RECORD));
         Context old = call.context();
-        var context = new Context(old.trace(), old.grant(), old.charge(), id, old.requester(), old.sender());
+        var context =
+                new Context(old.trace(), old.grant(), old.charge(), id, old.requester(), old.sender(), old.stamp());
         return new Call(call.target(), call.via(), call.tag(), call.lineage(), call.steps(), call.reply(), context);
     }
 

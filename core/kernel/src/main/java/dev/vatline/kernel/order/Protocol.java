@@ -4,6 +4,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Aliases;
+import dev.vatline.kernel.link.EndClock;
 import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.NamedRequests;
@@ -22,6 +23,7 @@ public final class Protocol {
     public final Links links;
     public final Seams seams;
     public final HostCallers hostCallers;
+    public final EndClock endClock;
     public final NamedRequests namedRequests;
     public final Homes homes;
     public final Exports exports;
@@ -71,6 +73,7 @@ public final class Protocol {
         namedRequests = new NamedRequests(store, agenda);
         Gate gate = new Gate(
                 store, exports::nextKernel, hostCallers::holdsBack, namedRequests, agenda, seams, abandonments);
+        endClock = new EndClock(store);
         links = new Links(
                 store, settings, gate, abandonments, aliases, agenda, () -> agenda.size() + mailboxes.runnableMail());
 

@@ -15,10 +15,12 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.EndClock;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.NameChange;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Requester;
 import dev.vatline.wire.Trace;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a vat can do through its c-list: make promises, send calls, use resolvers, and answer the calls that it gets. */
@@ -57,7 +60,11 @@ public final class Sending {
     /** See {@link dev.vatline.kernel.turn.Surroundings#needsCaller}. */
     public BiPredicate<Value, Boolean> needsCaller = (_, _) -> true;
 
+    /** See {@link dev.vatline.kernel.turn.Surroundings#changeIn}. */
+    public Function<Value, NameChange> changeIn = _ -> NameChange.NONE;
+
     private final int self;
+    private final EndClock endClock;
     private final CallIds callIds;
     private final Handles handles;
     private final Exports exports;
@@ -73,6 +80,7 @@ public final class Sending {
 
     Sending(int self, Protocol protocol, Relay relay) {
         this.self = self;
+        this.endClock = protocol.endClock;
         this.callIds = protocol.callIds;
         this.handles = protocol.handles;
         this.exports = protocol.exports;
@@ -314,7 +322,19 @@ public final class Sending {
                 charge,
                 callIds.take(messages.size()),
                 requesterOf(actor, through.name, messages),
-                Kin.takeSender(actor.vat(), direct));
+                Kin.takeSender(actor.vat(), direct),
+                Names.isHost(through.name) && !Names.isHost(actor.object())
+                        ? stamp(messages.getFirst())
+                        : EndClock.NONE);
+    }
+
+    /** Its host could read the request too late, since its sender's later calls do not wait for that. */
+    private long stamp(Value request) {
+        return switch (changeIn.apply(request)) {
+            case NONE -> EndClock.NONE;
+            case CREATION -> endClock.value();
+            case END -> endClock.stampEnd();
+        };
     }
 
     /** A request is judged as it enters. One that a program passes on, or that is in a story, is always carried. */

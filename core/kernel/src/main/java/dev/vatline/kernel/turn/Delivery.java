@@ -62,6 +62,11 @@ public interface Delivery {
         return null;
     }
 
+    /** For a host alone: the {@linkplain dev.vatline.kernel.link.EndClock stamp} of a request to create or end a vat. */
+    default long stamp() {
+        return 0;
+    }
+
     /** For a host alone: whether a request from its own kernel that may change a name waits at the gate. */
     default boolean isChangeAtGate(String name) {
         return false;

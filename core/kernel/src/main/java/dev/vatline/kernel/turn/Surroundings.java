@@ -97,6 +97,10 @@ public interface Surroundings {
         return List.of();
     }
 
+    default NameChange changeIn(Value request) {
+        return NameChange.NONE;
+    }
+
     /** Whether a vat that runs a program must take no turn for now. It can change at any time. */
     default boolean isPaused(String vat) {
         return false;

@@ -122,7 +122,7 @@ public final class Continuation {
                 Lineage.NONE,
                 steps,
                 Reply.NONE,
-                new Context(trace, null, null, null, requester, null));
+                new Context(trace, null, null, null, requester, null, 0));
     }
 
     /** The messages of its chain after the first. */

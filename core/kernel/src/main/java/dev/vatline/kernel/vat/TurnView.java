@@ -370,6 +370,11 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
+    public long stamp() {
+        return context == null ? 0 : context.stamp();
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return turns.protocol.namedRequests.isChangeWaiting(name);
     }

@@ -81,9 +81,15 @@ interface Calls {
                 Reach reach,
                 Optional<Promise<Integer>> beside,
                 boolean isAdopted,
-                Optional<Asker> creator);
+                Optional<Asker> creator,
+                long stamp);
 
-        Promise<Void> addServiceFor(Order order, Optional<Asker> creator);
+        Promise<Void> addServiceFor(Order order, Optional<Asker> creator, long stamp);
+    }
+
+    /** At the name's shard, from cluster version 7. */
+    interface OfStampedChanges {
+        Promise<Void> unregisterFor(String name, Reach reach, long stamp);
     }
 
     /** From cluster version 7. */

@@ -16,11 +16,13 @@ record DirectoryJob(
         Table<String, String> neighbours,
         Table<String, Remote> heldRoots,
         Table<String, HeldVats.QueuedEnd> queuedEnds,
+        Table<String, Long> creationStamps,
         Table<String, Boolean> services,
         Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(
             new Parts.Maker<>(Shard.class, DirectoryJob::shard),
             new Parts.Maker<>(HeldVats.class, parts -> shard(parts).held()),
+            new Parts.Maker<>(StampedChanges.class, parts -> shard(parts).stamped()),
             new Parts.Maker<>(Whereabouts.class, parts -> new Whereabouts(parts.hosts)),
             new Parts.Maker<>(Neighbours.class, DirectoryJob::neighbourhood),
             new Parts.Maker<>(ServiceNames.class, DirectoryJob::serviceNames),
@@ -31,7 +33,15 @@ record DirectoryJob(
     static Shard shard(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Shard(
-                job.vats, job.queues, job.moves, job.ends, job.neighbours, job.heldRoots, job.queuedEnds, parts.hosts);
+                job.vats,
+                job.queues,
+                job.moves,
+                job.ends,
+                job.neighbours,
+                job.heldRoots,
+                job.queuedEnds,
+                job.creationStamps,
+                parts.hosts);
     }
 
     private static Neighbours neighbourhood(Parts parts) {
@@ -55,8 +65,7 @@ record DirectoryJob(
     private static Relisting relisting(Parts parts) {
         DirectoryJob job = parts.of(DirectoryJob.class);
         return new Relisting(
-                job.vats,
-                shard(parts).held(),
+                shard(parts),
                 job.services,
                 parts.of(ProgramsJob.class).installed(),
                 parts.of(ProgramsJob.class).installedTrials(),

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shard shard, Hosts hosts)
         implements Calls.OfHeldVats, Steps.OfHeldVats {
-    record QueuedEnd(Promise<Void> result, Reach reach, boolean hasCancelled) {}
+    record QueuedEnd(Promise<Void> result, Reach reach, long stamp, boolean hasCancelled) {}
 
     /** How often a wait for a constructor looks whether a pause has met it. */
     static final Duration LOOK_EVERY = Duration.ofMillis(750);
@@ -62,7 +62,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
         Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).builtAs(rootOf(name));
         roots.remove(name);
         if (hosts.topology().isAbandoned(hosts.kernelOf(vat))) {
-            shard.vats().remove(name);
+            shard.free(name);
         } else {
             shard.vats().put(name, vat);
         }
@@ -94,15 +94,15 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
             later.cancelIfEnded(name);
             return;
         }
-        ends.put(name, new QueuedEnd(end.result, end.reach, true));
+        ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, true));
         var _ = demolish(name);
     }
 
     /** Notes an end that waits in its name's queue, so that it cancels any vat that is held ahead of it. */
-    Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach) {
+    Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach, long stamp) {
         if (areKnown(hosts.topology())) {
             QueuedEnd earlier = ends.get(name);
-            ends.put(name, new QueuedEnd(result, reach, earlier != null && earlier.hasCancelled));
+            ends.put(name, new QueuedEnd(result, reach, stamp, earlier != null && earlier.hasCancelled));
             cancelIfEnded(name);
         }
         return result;
@@ -114,7 +114,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
         if (end == null || !end.hasCancelled) {
             return false;
         }
-        ends.put(name, new QueuedEnd(end.result, end.reach, false));
+        ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, false));
         return true;
     }
 
@@ -190,6 +190,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
         QueuedEnd end = ends.get(name);
         return end != null
                         && !end.result.isSettled()
+                        && !shard.stamped().isOvertaken(name, end.stamp)
                         && shard.mayEnd(name, shard.listing(name, Reach.UNLIMITED), end.reach)
                 ? end
                 : null;

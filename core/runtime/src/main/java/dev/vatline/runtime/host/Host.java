@@ -15,6 +15,7 @@ interface Host
                 Calls.OfCreationSearch,
                 Calls.OfCreationsUnderWay,
                 Calls.OfHeldVats,
+                Calls.OfStampedChanges,
                 Calls.OfServiceNames,
                 Calls.OfOldLanes,
                 Calls.OfWhereabouts,

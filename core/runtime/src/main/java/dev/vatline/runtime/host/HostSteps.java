@@ -11,6 +11,7 @@ interface HostSteps
                 Steps.OfCreationsUnderWay,
                 Steps.OfPatience,
                 Steps.OfHeldVats,
+                Steps.OfStampedChanges,
                 Steps.OfServiceNames,
                 Steps.OfOldLanes,
                 Steps.OfWhereabouts,

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.NameChange;
 import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Surroundings;
@@ -259,6 +260,11 @@ public final class KernelPrograms implements Programs, Surroundings {
     @Override
     public List<NameUse> namesIn(Value request) {
         return RequestNames.in(request);
+    }
+
+    @Override
+    public NameChange changeIn(Value request) {
+        return RequestNames.changeIn(request);
     }
 
     @Override

@@ -59,16 +59,18 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
             Reach reach,
             Optional<Promise<Integer>> beside,
             boolean isAdopted,
-            Optional<Asker> creator) {
-        Remote root = isAdopted
-                ? shard.registerAdopted(order, mayExist, reach, beside)
-                : shard.register(order, mayExist, reach, beside);
-        return endLine(order.name(), creator, root);
+            Optional<Asker> creator,
+            long stamp) {
+        if (isAdopted) {
+            shard.requireAdopter(order);
+        }
+        return endLine(order.name(), creator, shard.stamped().register(order, mayExist, reach, beside, stamp));
     }
 
     @Override
-    public Promise<Void> addServiceFor(Order order, Optional<Asker> creator) {
-        return endLine(order.name(), creator, services.addService(order));
+    public Promise<Void> addServiceFor(Order order, Optional<Asker> creator, long stamp) {
+        Remote root = shard.stamped().register(order, false, Reach.UNLIMITED, Optional.empty(), stamp);
+        return endLine(order.name(), creator, services.noteOnceBuilt(order.name(), root));
     }
 
     /** Each miss starts its search at once, and is answered after the one before it. */

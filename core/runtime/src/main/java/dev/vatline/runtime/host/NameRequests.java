@@ -59,22 +59,26 @@ interface NameRequests {
 
         @Override
         public Promise<Void> unregister(String name, Reach reach) {
-            return hosts.awaitShardOf(name).unregister(name, reach);
+            return hosts.awaitShardOf(name).unregisterFor(name, reach, stamp());
         }
 
         @Override
         public Remote register(
                 Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, boolean isAdopted) {
-            return shardToCreate(order).registerFor(order, mayExist, reach, beside, isAdopted, asker());
+            return shardToCreate(order).registerFor(order, mayExist, reach, beside, isAdopted, asker(), stamp());
         }
 
         @Override
         public Promise<Void> addService(Order order) {
-            return shardToCreate(order).addServiceFor(order, asker());
+            return shardToCreate(order).addServiceFor(order, asker(), stamp());
         }
 
         private Host shardToCreate(Order order) {
             return MissesJob.creations(new Parts(hosts)).passTo(order.name());
+        }
+
+        private long stamp() {
+            return hosts.scope().delivery().stamp();
         }
 
         private Optional<Asker> asker() {

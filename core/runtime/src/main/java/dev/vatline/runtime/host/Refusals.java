@@ -120,6 +120,12 @@ final class Refusals {
         }
     }
 
+    static final class EndOvertaken extends Refusal {
+        EndOvertaken(String name) {
+            super("the vat " + name + " was not ended, since it may have been created after this end was sent");
+        }
+    }
+
     static final class NoSuchPlace extends Refusal {
         NoSuchPlace(String message) {
             super(message);

@@ -25,8 +25,7 @@ import java.util.stream.IntStream;
  * <p>Its {@code heirs} have a kernel for each shard that moves, and a negative number for each that stays.
  */
 record Relisting(
-        Table<String, Shard.Listing> vats,
-        HeldVats held,
+        Shard shard,
         Table<String, Boolean> services,
         Table<String, Installation> installed,
         Table<String, Trials> installedTrials,
@@ -172,11 +171,11 @@ record Relisting(
     /** Frees the names of the vats that were lost. */
     @Override
     public Promise<List<String>> unlistLost(String from) {
-        Table.Page<String, Shard.Listing> page = vats.read(vats.range(from, null), STEP_ROWS);
+        Table.Page<String, Shard.Listing> page = shard.vats().read(shard.vats().range(from, null), STEP_ROWS);
         for (Table.Row<String, Shard.Listing> row : page.rows()) {
             long root = hosts.nameOf(row.value().root());
             if (!Names.isPromise(root) && hosts.topology().isAbandoned(hosts.kernelOf(row.value()))) {
-                vats.remove(row.key());
+                shard.free(row.key());
             }
         }
         return page.hasMore()
@@ -190,16 +189,16 @@ record Relisting(
         var listing =
                 new Shard.Listing(vat, program, className, Optional.of(Relocation.Tie.UNKNOWN), Optional.of(kernel));
         long root = hosts.nameOf(vat);
-        Shard.Listing rival = vats.get(name);
+        Shard.Listing rival = shard.vats().get(name);
         if (listing.isService()) {
             services.put(name, true);
         }
         boolean isRivalLost = rival != null && hosts.topology().isAbandoned(hosts.kernelOf(rival));
         if (rival == null || (isRivalLost && !Names.isPromise(hosts.nameOf(rival.root())))) {
-            vats.put(name, listing);
-        } else if (held.isNameOf(name, vat)) {
+            shard.vats().put(name, listing);
+        } else if (shard.held().isNameOf(name, vat)) {
             if (isRivalLost) {
-                vats.put(name, rival.in(kernel));
+                shard.vats().put(name, rival.in(kernel));
             }
         } else {
             String other = IntStream.iterate(2, number -> number + 1)
@@ -207,7 +206,7 @@ record Relisting(
                     .filter(candidate -> hosts.shardNumber(candidate) == hosts.shardNumber(name))
                     .findFirst()
                     .orElseThrow();
-            vats.put(other, listing);
+            shard.vats().put(other, listing);
             return noted(
                     name,
                     List.of("two vats were named %s, and one of them should have ended. One is now named %s"

@@ -126,7 +126,7 @@ record Relocation(Shard shard, Hosts hosts) implements Calls.OfRelocation, Steps
         if (hosts.topology().isAbandoned(target)) {
             // A held vat's name is freed by its builder's answer.
             if (shard.isBuilt(vat.root())) {
-                shard.vats().remove(name);
+                shard.free(name);
             }
             return Promise.failed(
                     new Refusals.NoSuchPlace("kernel " + target + " was abandoned after it was given " + name));

@@ -1,8 +1,10 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.kernel.turn.NameChange;
 import dev.vatline.kernel.turn.NameUse;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
+import dev.vatline.values.Values;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
@@ -29,6 +31,14 @@ final class RequestNames {
         } catch (ValueException malformed) {
             return List.of();
         }
+    }
+
+    static NameChange changeIn(Value message) {
+        return switch (Values.methodOf(message)) {
+            case "create", "createService" -> NameChange.CREATION;
+            case "end" -> NameChange.END;
+            default -> NameChange.NONE;
+        };
     }
 
     private static List<NameUse> inRecord(ValueReader in, boolean changesName) {

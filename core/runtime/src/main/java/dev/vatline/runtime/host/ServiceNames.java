@@ -20,8 +20,11 @@ record ServiceNames(Table<String, Boolean> names, Shard shard) implements Calls.
 
     @Override
     public Promise<Void> addService(Order order) {
-        Remote root = shard.register(order, false, Reach.UNLIMITED, Optional.empty());
-        return shard.hosts().after(root).serviceAdded(order.name(), Promise.of(root));
+        return noteOnceBuilt(order.name(), shard.register(order, false, Reach.UNLIMITED, Optional.empty()));
+    }
+
+    Promise<Void> noteOnceBuilt(String name, Remote root) {
+        return shard.hosts().after(root).serviceAdded(name, Promise.of(root));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.link.EndClock;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.directory.Order;
@@ -33,6 +34,7 @@ record Shard(
         Table<String, String> neighbours,
         Table<String, Remote> heldRoots,
         Table<String, HeldVats.QueuedEnd> queuedEnds,
+        Table<String, Long> stamps,
         Hosts hosts)
         implements Calls.OfShard, Steps.OfShard {
     /**
@@ -70,6 +72,10 @@ record Shard(
 
     HeldVats held() {
         return new HeldVats(heldRoots, queuedEnds, this, hosts);
+    }
+
+    StampedChanges stamped() {
+        return new StampedChanges(stamps, this);
     }
 
     @Override
@@ -114,10 +120,14 @@ record Shard(
 
     @Override
     public Remote registerAdopted(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        requireAdopter(order);
+        return register(order, mayExist, reach, beside);
+    }
+
+    void requireAdopter(Order order) {
         if (hosts.adopter() == null && !vats.containsKey(order.name())) {
             throw new Refusal("the blueprint names no program: deploy its class, and choose that with fromProgram");
         }
-        return register(order, mayExist, reach, beside);
     }
 
     @Override
@@ -152,7 +162,7 @@ record Shard(
         if (held().has(name)) {
             return held().release(name, built);
         } else if (!built.succeeded()) {
-            vats.remove(name);
+            free(name);
             return built;
         }
         vats.put(name, listing(name, Reach.UNLIMITED).builtAs(built.get()));
@@ -161,10 +171,22 @@ record Shard(
 
     @Override
     public Promise<Void> unregister(String name, Reach reach) {
+        return queueEnd(
+                name,
+                reach,
+                EndClock.NONE,
+                () -> unregisterBuilt(name, reach),
+                steps -> steps.unregisterBuilt(name, reach));
+    }
+
+    Promise<Void> queueEnd(
+            String name,
+            Reach reach,
+            long stamp,
+            Supplier<Promise<Void>> now,
+            Function<HostSteps, Promise<Void>> later) {
         Remote ahead = ahead(name);
-        return ahead == null
-                ? queue(name, unregisterBuilt(name, reach))
-                : held().noteEnd(name, enqueue(name, ahead, steps -> steps.unregisterBuilt(name, reach)), reach);
+        return ahead == null ? queue(name, now.get()) : held().noteEnd(name, enqueue(name, ahead, later), reach, stamp);
     }
 
     @Override
@@ -210,9 +232,16 @@ record Shard(
     public Promise<Void> unregistered(String name, Promise<Void> demolished) {
         ends.remove(name);
         if (demolished.succeeded()) {
-            vats.remove(name);
+            free(name);
         }
         return demolished;
+    }
+
+    void free(String name) {
+        vats.remove(name);
+        if (stamps.containsKey(name)) {
+            stamps.remove(name);
+        }
     }
 
     /** The result of the move or the end that a name's vat is in the middle of, if any. It has not settled. */

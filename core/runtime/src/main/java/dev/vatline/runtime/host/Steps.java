@@ -86,6 +86,14 @@ interface Steps {
         Promise<Integer> locateOrWait(String name, Promise<List<Directory.Entry>> queued);
     }
 
+    /** From cluster version 7. */
+    interface OfStampedChanges {
+        Remote registerStamped(
+                Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp);
+
+        Promise<Void> unregisterStamped(String name, Reach reach, long stamp);
+    }
+
     interface OfServiceNames {
         Promise<Void> serviceAdded(String name, Promise<Remote> root);
 

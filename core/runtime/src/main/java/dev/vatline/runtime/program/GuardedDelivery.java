@@ -149,6 +149,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public long stamp() {
+        return kernel.stamp();
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return read(() -> kernel.isChangeAtGate(name));
     }

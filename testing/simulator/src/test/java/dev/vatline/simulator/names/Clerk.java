@@ -23,6 +23,11 @@ interface Clerk extends Remote {
     /** Uses a name, and then opens an account with it. */
     Promise<List<Promise<Void>>> useThenOpen(String account, Use use);
 
+    /** Ends a name, and then has the last of the others open an account with it and pay. Returns the results of both. */
+    Promise<List<Promise<Void>>> endThenReopen(int lists, String account, List<Clerk> others);
+
+    Promise<Void> reopen(String account, List<Clerk> others);
+
     Promise<Void> deposit();
 
     Promise<Integer> balance();
@@ -63,6 +68,21 @@ interface Clerk extends Remote {
             return Promise.of(List.of(
                     pass(account, List.of(), use),
                     directory().create(account, Clerk.class, NEW).deposit()));
+        }
+
+        @Override
+        public Promise<List<Promise<Void>>> endThenReopen(int lists, String account, List<Clerk> others) {
+            for (int i = 0; i < lists; i++) {
+                directory().list("", "", 1);
+            }
+            return Promise.of(List.of(directory().end(account), reopen(account, others)));
+        }
+
+        @Override
+        public Promise<Void> reopen(String account, List<Clerk> others) {
+            return others.isEmpty()
+                    ? directory().create(account, Clerk.class, NEW).deposit()
+                    : others.getFirst().reopen(account, others.subList(1, others.size()));
         }
 
         @Override

@@ -279,7 +279,6 @@ class NamesAndOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no creation waits", withExceptions = AssertionError.class)
     void aCreationFollowsAnotherCallersEndOfItsFreeName() {
         Client closer = clientOn(BANK);
         Clerk told = closer.await(closer.lookup("payer", Clerk.class));
@@ -290,6 +289,99 @@ class NamesAndOrderTest {
         world.run(Duration.ofSeconds(15));
 
         assertThat(client.await(client.list(account, "", 10))).hasSize(1);
+    }
+
+    /** The bank's clock is behind the others, or ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {-200, 0, 200})
+    void anEndSparesAVatThatIsMadeThroughThirdPartiesWhateverTheClocksSay(int errorMillis) {
+        List<Clerk> way = List.of(make("first", OTHER), make("second", 0), payer);
+        world.leaderOf(BANK).setClockError(Duration.ofMillis(errorMillis));
+        world.run(Duration.ofSeconds(15));
+        drop(BANK, SHARD);
+
+        assertSpared(client.await(bank.endThenReopen(0, account, way)));
+    }
+
+    @Test
+    void anEndThatWaitsBehindItsCallersOtherRequestsSparesALaterVat() {
+        assertSpared(client.await(bank.endThenReopen(4_000, account, List.of(payer))));
+    }
+
+    @Test
+    void aMovedVatsEndSparesALaterVatThatHasMovedToo() {
+        move("bank", OTHER);
+        client.await(bank.deposit());
+        drop(BANK, SHARD);
+        List<Promise<Void>> results = client.await(bank.endThenReopen(0, account, List.of(payer)));
+        client.await(results.getLast());
+        client.await(client.frontDesk().move(Move.to(account, 3, Move.Authority.FORCED)));
+
+        assertSpared(results);
+    }
+
+    @Test
+    void anEndDoesNotCancelALaterCreationThatWaitsInAPause() {
+        amend(new MetadataChange.Pause(account, true));
+        drop(BANK, SHARD);
+        List<Promise<Void>> results = client.await(bank.endThenReopen(0, account, List.of(payer)));
+        world.run(SECOND);
+        world.heal();
+        world.run(Duration.ofSeconds(15));
+        amend(new MetadataChange.Pause(account, false));
+
+        assertSpared(results);
+    }
+
+    @Test
+    void anEndSparesALaterVatThoughEachKernelOnTheWayRestarts() {
+        Clerk relay = make("relay", OTHER);
+        drop(BANK, SHARD);
+        drop(OTHER, PAYER);
+        List<Promise<Void>> results = client.await(bank.endThenReopen(0, account, List.of(relay, payer)));
+        world.run(SECOND);
+        for (int kernel : List.of(OTHER, PAYER)) {
+            world.nodes().get(kernel).crash();
+            world.nodes().get(kernel).restart();
+        }
+        world.heal();
+        drop(BANK, SHARD);
+        world.run(Duration.ofSeconds(15));
+
+        assertSpared(results);
+    }
+
+    @Test
+    void anEndThatWaitsInABackupSparesALaterVatInTheRestoredCluster(@TempDir Path folder) {
+        drop(BANK, SHARD);
+        client.await(
+                client.await(bank.endThenReopen(0, account, List.of(payer))).getLast());
+        World restored = plan().restoring(Backups.take(world, folder)).start();
+
+        restored.run(Duration.ofSeconds(15));
+
+        Client next = restored.client("west");
+        assertThat(next.await(next.lookup(account, Clerk.class).balance())).isOne();
+        next.await(next.end(account));
+    }
+
+    /** Each client hears of the other's work only outside the cluster, and then through it. */
+    @Test
+    void anEndThatFollowsAnotherCallersCreationIsNeverRefused() {
+        Client other = clientOn(BANK);
+        for (int round = 0; round < 5; round++) {
+            other.await(other.create(account, Clerk.class, Clerk.Saved.NEW));
+            client.await(client.end(account));
+            client.await(client.create(account, Clerk.class, Clerk.Saved.NEW));
+            other.await(other.end(account));
+        }
+        world.leaderOf(BANK).setClockError(Duration.ofMillis(400));
+        world.run(Duration.ofSeconds(15));
+        for (int round = 0; round < 5; round++) {
+            client.await(bank.open(0, account, List.of(), Use.END));
+            client.await(bank.open(0, account, List.of(), Use.PAY));
+            client.await(payer.pass(account, List.of(), Use.END));
+        }
     }
 
     @Test
@@ -303,6 +395,14 @@ class NamesAndOrderTest {
         outcomeAfterHealing(listed);
 
         assertThat(listed.get()).hasSize(1);
+    }
+
+    /** Takes the results of an end and of the creation that has passed it. */
+    private void assertSpared(List<Promise<Void>> results) {
+        assertThat(outcomeOf(results.getLast())).isEqualTo("done");
+        assertThat(outcomeAfterHealing(results.getFirst())).isEqualTo("EndOvertaken");
+        assertThat(client.await(client.lookup(account, Clerk.class).balance())).isOne();
+        assertThat(outcomeOf(payer.pass(account, List.of(), Use.END))).isEqualTo("done");
     }
 
     private static Plan plan() {

@@ -48,6 +48,7 @@ class NamesStormTest {
         List<Promise<Void>> uses = new ArrayList<>();
         List<Promise<Void>> misses = new ArrayList<>();
         List<Promise<List<Promise<Void>>>> earlyUses = new ArrayList<>();
+        List<Promise<List<Promise<Void>>>> reopenings = new ArrayList<>();
 
         world.injectFaults(isStormy ? EnumSet.allOf(Fault.class) : EnumSet.of(Fault.WEATHER), Duration.ofMillis(500));
         for (int round = 0; round < ROUNDS; round++) {
@@ -61,6 +62,7 @@ class NamesStormTest {
             uses.add(clerks.get(random.nextInt(CLERKS)).open(lists, "account-" + round, way, later));
             misses.add(way.getFirst().pass("missing-" + random.nextInt(5), List.of(), Use.PAY));
             earlyUses.add(way.getLast().useThenOpen("late-" + round, use));
+            reopenings.add(clerks.get(round % CLERKS).endThenReopen(lists, "reopened-" + round, way));
             if (random.nextInt(10) == 0) {
                 client.frontDesk()
                         .move(Move.to(
@@ -82,6 +84,12 @@ class NamesStormTest {
                 world.runUntil(miss::isSettled);
                 assertThat(miss.failure()).map(Failure::type).contains("NoSuchVat");
             }
+            List<Promise<Void>> reopening = client.await(reopenings.get(round));
+            client.await(reopening.getLast());
+            world.runUntil(reopening.getFirst()::isSettled);
+            assertThat(reopening.getFirst().failure().map(Failure::type).orElse("ended"))
+                    .as("reopened-" + round)
+                    .isIn("NoSuchVat", "EndOvertaken");
         }
     }
 

@@ -1,0 +1,57 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.kernel.link.EndClock;
+import dev.vatline.values.directory.Order;
+import java.util.Optional;
+
+/**
+ * Keeps an {@code end} from ending a vat whose creation was sent after it, and has reached the shard first. Each has the
+ * {@linkplain EndClock stamp} that it was given when it was sent.
+ *
+ * @param stamps by name: that of its vat's creation, if it had one
+ */
+record StampedChanges(Table<String, Long> stamps, Shard shard)
+        implements Calls.OfStampedChanges, Steps.OfStampedChanges {
+    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp) {
+        return shard.inOrder(
+                order.name(),
+                () -> registerStamped(order, mayExist, reach, beside, stamp),
+                steps -> steps.registerStamped(order, mayExist, reach, beside, stamp));
+    }
+
+    @Override
+    public Remote registerStamped(
+            Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp) {
+        if (stamp != EndClock.NONE && !shard.vats().containsKey(order.name())) {
+            stamps.put(order.name(), stamp);
+        }
+        return shard.registerNow(order, mayExist, reach, beside);
+    }
+
+    @Override
+    public Promise<Void> unregisterFor(String name, Reach reach, long stamp) {
+        return shard.queueEnd(
+                name,
+                reach,
+                stamp,
+                () -> unregisterStamped(name, reach, stamp),
+                steps -> steps.unregisterStamped(name, reach, stamp));
+    }
+
+    /** It is at the head of its name's queue, so no other vat can get the name before it is done. */
+    @Override
+    public Promise<Void> unregisterStamped(String name, Reach reach, long stamp) {
+        if (isOvertaken(name, stamp) && shard.mayEnd(name, shard.listing(name, reach), reach)) {
+            throw new Refusals.EndOvertaken(name);
+        }
+        return shard.unregisterBuilt(name, reach);
+    }
+
+    /** Whether the name's vat may have been ordered after an end with this stamp was sent. */
+    boolean isOvertaken(String name, long stamp) {
+        return stamp != EndClock.NONE && stamp <= stamps.getOrDefault(name, EndClock.NONE);
+    }
+}

@@ -1,0 +1,57 @@
+# An `end` spares a vat that is created after it
+
+**Problem.** A bank sends `end` for a free name, and tells a factory in another kernel to open that account. The two requests take different links to the name's shard.
+If the creation arrives first, the `end` discards the new vat. With no fault, an independent test lost 9 and 10 of 60 accounts, each with a confirmed deposit.
+
+The shard sees the same if the factory created the vat first and told the bank to end it, and that `end` must work. Nothing recorded which history it was.
+
+## Options
+
+Only the first and the last were built.
+
+| Option | Against it |
+|---|---|
+| An `end` of a free name [waits like a lookup](names-and-order.md) | It then always comes second: 60 of 60 accounts were lost. |
+| A creation waits until no kernel has an `end` under way | Every chain on a new vat pays two round trips. |
+| Hold all that a caller sends until its `end` has arrived | While one shard is cut off, a bank that closes one account there pays nobody. |
+| Compare the kernels' times | A clock that is two milliseconds off loses a vat, or refuses ordinary use. |
+| The shard asks the sender how long ago it sent the `end` | That only compares clocks, and is in doubt for a round trip. |
+| Refuse to end a young vat of another caller | It refuses a caller who has awaited the creation. |
+| Frames carry the ends that they follow | It grows every frame and row. |
+| **A logical clock that only `end` advances** | Chosen. |
+
+## The argument
+
+Each kernel saves one number, its `EndClock`. Sending an `end` advances it. A call to a host that creates or ends a vat is stamped with it, in the sender's own turn, since the host may read the call after the sender's later calls have left.
+No frame reaches a peer before the clock that its sender had then (`ClockedPackets`), and a kernel takes any higher clock that it hears.
+
+So a creation that follows an `end` has at least that end's stamp, and an `end` that follows a creation has a higher one. The shard keeps each vat's stamp, and refuses an `end` whose stamp is not higher (`StampedChanges`).
+Nothing waits, and neither conclusion depends on a wall clock.
+
+**Outside the cluster** no clock travels. An operator who hears by telephone of a new vat may use a kernel that has missed the latest ends. So an `end` also raises the clock to the time.
+It is then refused wrongly only if some earlier `end` was stamped with a time that its own kernel has not reached. The refusal brings the clock with it, so a second try works.
+That is why it is `EndOvertaken`, which says that the vat *may* be newer, and not `NoSuchVat`, which would then be false.
+
+## Cost
+
+These figures are counted, and not measured.
+
+| | |
+|---|---|
+| An ordinary call | Nothing |
+| A packet, while no vat is ended | A test of its first byte, and once any vat has ever been ended, a lookup in a map |
+| An `end` | Each kernel that hears of it writes one row. Each link's next packets have nine more bytes, for about two round trips. |
+| A lookup | Its method's name is read once more. |
+| A creation, once any vat has been ended | Eight bytes in two calls, and one row at its shard for as long as the vat lasts |
+
+It needs cluster version 7, and `EndClock.stampEnd` is the only branch: before that the clock stays zero, and so nothing has a stamp.
+
+## What is left
+
+- A stamp shows only afterwards that a request was passed. A lookup or a list that has been answered cannot be taken back, so those can still pass another caller's request. So can a `create` that meets the name's old vat.
+- An `end` can still pass a creation, and fail with `NoSuchVat`. Stamps would make it safe to wait for creations that precede it inside the cluster. But a creation that is sent seconds later, by a caller that has heard nothing, can have a lower stamp too.
+  A waiting `end` would discard that vat, so it does not wait.
+- A client that tells another of its unanswered `end` outside the cluster gets no order.
+- The heir of an abandoned shard has no stamps for the vats that it inherits. An `end` that waited through the whole `abandon` can end one of those.
+
+**Checks.** `NamesAndOrderTest` crosses it with third parties, backlogs, moves, a pause, restarts, a restore and wrong clocks. `NamesStormTest` does so among faults. Both fail if kernels do not hear each other's clocks.
