@@ -28,13 +28,21 @@ No frame reaches a peer before the clock that its sender had then (`ClockedPacke
 So a creation that follows an `end` has at least that end's stamp, and an `end` that follows a creation has a higher one. The shard keeps each vat's stamp, and refuses an `end` whose stamp is not higher (`StampedChanges`).
 Nothing waits, and neither conclusion depends on a wall clock.
 
+**Why no frame outruns the clock.** The clock is put on a packet as it leaves a seal, and not on a frame, so a frame that is sent again has it too. A packet that is sent early, or by another replica, is those same bytes.
+A kernel stops telling a peer only when that peer reports that a frame from after the last change has passed its gate. Such a frame came with the clock, and the peer saved both in one batch, so its next leader has both or neither.
+A batch that is taken back takes the batches that heard its report with it, and ends their leaders' terms. A new leader, as after a restore, has forgotten whom it has told, and tells everybody again.
+A vat or a host that moves travels in frames, so its new kernel has the clock before it takes a turn. A client's requests are stamped by its session's kernel, in the order sent.
+A repeat of an `end` is a new request with a new stamp, and ends the vat that has the name by then. A keyed repeat that is answered from its key never reaches the directory.
+
 **Outside the cluster** no clock travels. An operator who hears by telephone of a new vat may use a kernel that has missed the latest ends. So an `end` also raises the clock to the time.
 It is then refused wrongly only if some earlier `end` was stamped with a time that its own kernel has not reached. The refusal brings the clock with it, so a second try works.
 That is why it is `EndOvertaken`, which says that the vat *may* be newer, and not `NoSuchVat`, which would then be false.
 
 ## Cost
 
-These figures are counted, and not measured.
+In the simulator, nine kernels with three replicas each ran 1,000 payments by name a second through three vats, for two seconds. With 1,000 creations and ends a second beside them,
+the nodes sent 19.78, 19.75 and 19.68 MB on three seeds, against 19.11, 19.09 and 19.01 with the clock held at zero: 3.5% more. With one end beforehand and none during the run, they sent 0.09% more.
+Processor time was not measured. The table is counted.
 
 | | |
 |---|---|
