@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that returns gives up a replica only if its kernel has everything that the replica has. */
 class ReturningReplicaTest {
@@ -56,6 +57,22 @@ class ReturningReplicaTest {
     }
 
     @Test
+    @ExpectedToFail(value = "they are replaced as after any election", withExceptions = AssertionError.class)
+    void aReplicaThatMissedAnOverrideSetsAsideTheEntriesThatItDidNotKnowToBeCommitted() {
+        create();
+        Client client = client();
+        Book book = client.await(client.lookup(NAME, Book.class));
+        world.run(Duration.ofSeconds(2));
+        world.node("west-1").crash();
+        client.await(book.add(PAYMENT));
+        away.crash();
+        overrideWithoutIt();
+        comeBack();
+
+        assertThat(hasPayment(disk().folder(FOLDER), "damaged-")).isTrue();
+    }
+
+    @Test
     void filesThatWereSetAsideOutliveTheMoveOfTheirReplica() {
         giveUpAPayment();
         comeBack();
@@ -87,13 +104,16 @@ class ReturningReplicaTest {
     /** One node misses the payment, one loses its disk, and the third is away. */
     private void giveUpAPayment() {
         create();
-        SimulatedNode behind = world.node("west-1");
-        behind.crash();
+        world.node("west-1").crash();
         add(PAYMENT);
         world.run(Duration.ofSeconds(2));
         away.crash();
+        overrideWithoutIt();
+    }
+
+    private void overrideWithoutIt() {
         world.node("west-2").destroy();
-        behind.restart();
+        world.node("west-1").restart();
         world.node("west-2").restart();
         world.run(A_WHILE);
         assertThat(world.await(world.operator("east").override(KERNEL, OverrideConsent.TO_LOSS)))
