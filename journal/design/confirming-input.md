@@ -28,7 +28,7 @@ and so the kernel never waited again: a chain took 982 ms. Patience now follows 
 **Rules.** They apply only at a kernel whose turns have used the time 300 times in one of the last five seconds.
 
 - One question covers all the clients' packets that came before it. Questions overlap, at most one in 5 ms, so a packet waits for one round trip and not two.
-- A packet waits twice as long as answers have lately taken, from 50 to 250 ms. Then it goes in, in doubt, and so does every packet until that answer comes. So with silent peers, calls that use no time go on.
+- A packet waits twice as long as [the slowest answers of the last half minute](remembering-stalls.md), from 50 to 250 ms. Then it goes in, in doubt, and so does every packet until that answer comes. So with silent peers, calls that use no time go on.
 - At most 1 MiB waits. A large packet, a new connection or an ended one lets all earlier packets in, in doubt, so nothing overtakes.
 - A node's report of its kernels, every three seconds, no longer puts it in doubt. It does tell a kernel the node's own time and let it take a step, but only as the kernel's own alarm would.
 

@@ -24,6 +24,9 @@ public final class ClusterTime {
     /** Longer than a round trip. */
     private static final long RENEWAL_MILLIS = 1_000;
 
+    /** Neighbours stall every few seconds, however many questions come between. Each stall that is forgotten puts the whole cluster in doubt. */
+    private static final long ANSWER_HALVING_MILLIS = 30_000;
+
     private volatile long offsetMillis;
     private volatile boolean isAgreed;
     private volatile boolean isAlone;
@@ -44,6 +47,7 @@ public final class ClusterTime {
     private final AtomicLong dispelledDoubts = new AtomicLong();
     private volatile long confirmedUntilMillis;
     private volatile long answerMillis;
+    private volatile long answerSinceMillis;
 
     /** The latest of the doubts that came with news from outside, by how many nodes have passed that on unconfirmed. */
     private final AtomicLongArray lastNews = new AtomicLongArray(ClockPeers.MOST_NEIGHBOURS);
@@ -110,14 +114,21 @@ public final class ClusterTime {
             confirmedUntilMillis = askedMillis + CONFIRMED_MILLIS;
             long tookMillis = loop.elapsedMillis() - askedMillis;
             if (tookMillis <= PROMPT_MILLIS) {
-                answerMillis = Math.max(tookMillis, answerMillis * 15 / 16);
+                noteAnswer(tookMillis, askedMillis);
             }
             dispelledDoubts.accumulateAndGet(earlier, Math::max);
             then.run();
         });
     }
 
-    /** About the longest that prompt answers have lately taken. */
+    private void noteAnswer(long tookMillis, long askedMillis) {
+        if (tookMillis >= answerMillis || askedMillis - answerSinceMillis >= ANSWER_HALVING_MILLIS) {
+            answerMillis = Math.max(tookMillis, answerMillis / 2);
+            answerSinceMillis = askedMillis;
+        }
+    }
+
+    /** About the longest that prompt answers have lately taken. See journal/design/remembering-stalls.md. */
     long answerMillis() {
         return answerMillis;
     }

@@ -7,6 +7,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -81,6 +82,35 @@ class BusyClocksTest {
         assertThat(List.of(after.get(0) - before.get(0), after.get(1) - before.get(1)))
                 .allSatisfy(ticks -> assertThat((long) ticks).isGreaterThan(millis * 3 / 4));
         assertThat(waits).hasSize(400).allSatisfy(wait -> assertThat(wait).isLessThan(Duration.ofMillis(125)));
+    }
+
+    @Test
+    void afterOneStallOfItsWitnessesLaterOnesHoldNoTurnOnItsKernelOrThePeer() {
+        start(1, 1);
+        stallWitnessesAmidCalls();
+        List<Long> before = searchesForHeldTurns();
+
+        for (int stall = 0; stall < 3; stall++) {
+            stallWitnessesAmidCalls();
+        }
+
+        assertThat(before).allMatch(searches -> searches > 0);
+        assertThat(searchesForHeldTurns()).isEqualTo(before);
+    }
+
+    private void stallWitnessesAmidCalls() {
+        world.nodes().stream().skip(2).forEach(witness -> {
+            witness.pause();
+            world.after(Duration.ofMillis(90), witness::resume);
+        });
+        assertThat(callEvery10Millis(100)).hasSize(100);
+    }
+
+    /** A kernel searches this table only while it holds a turn. */
+    private List<Long> searchesForHeldTurns() {
+        return IntStream.range(0, 2)
+                .mapToObj(kernel -> world.kernel(kernel).lookups().get(Space.TIME_WAITS))
+                .toList();
     }
 
     private List<Duration> callEvery10Millis(int calls) {
