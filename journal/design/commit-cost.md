@@ -66,5 +66,5 @@ An array of 16 KiB or more in a message, a result or an object's fields is a **b
 the rows that mention it. A kernel therefore logs it once, however often it moves between queues, places and c-lists. Each
 link that it crosses logs it once more, in the sender's outbox. Rows of programs' tables hold their values themselves.
 
-A busy log keeps up to two segments that it no longer needs, and writes its next ones over them, which halves the time
+A busy log keeps [the segments that a checkpoint frees](../measurements/a-chains-waits.md#slow-syncs), and writes its next ones over them, which halves the time
 of a large sync. A file is called `reused.draft` while it gets its new header.

@@ -18,7 +18,7 @@ Release 0.6.0 (5aeaba948) and 18ab2d993 ran in turn on one quiet machine with 32
 The first run of 0.6.0 waited 53 s in all for the host's processors, and the others under 8 s.
 
 Processor time and bytes are level. **The tail looks worse:** the p99 was higher in each pair, and its median of 936 ms is outside the range of 0.6.0.
-The cause has not been looked for, and no fix was timed by itself. These changes touch the chain's path, and are the ones to try first:
+No fix was timed by itself, but [timelines of the slowest chains](a-chains-waits.md#no-fix-is-to-blame) later showed the same causes in both builds. These changes had been the suspects:
 
 - An answer that depended on an early batch waits for a sync of its leader's disk.
 - Copies of a log are paced by what their receiver takes.

@@ -213,6 +213,11 @@ public final class ReplicaRows implements RowFetcher {
         return bytes;
     }
 
+    /** About the most log that passes between two checkpoints. */
+    public long logBytesPerCheckpoint() {
+        return (long) (stretch * tuning.checkpointBytes());
+    }
+
     public boolean shouldFreeze() {
         return frozen == null
                 && (isLayerPast(dueShare)
@@ -338,8 +343,7 @@ public final class ReplicaRows implements RowFetcher {
     }
 
     private boolean isLayerPast(double share) {
-        return active.heapBytes() >= share * tuning.overlayBytes()
-                || loggedBytes >= share * stretch * tuning.checkpointBytes();
+        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * logBytesPerCheckpoint();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {

@@ -59,6 +59,24 @@ class LogGrowthTest {
         assertThat(mostBytes).isLessThan(tuning.segmentBytes() * 3 / 4);
     }
 
+    /** On a disk that is told of freed blocks, each deletion holds up the syncs of all its logs. */
+    @Test
+    void aBusyLogWritesOverWhatItsCheckpointsFreeAndDeletesNothing() {
+        Group group = Group.started(1, 3, new LogTuning(1 << 20, 256 << 10, 8 << 10, 1 << 20, 2 << 10));
+        Machine follower = group.followers().getFirst();
+        long mostFiles = 0;
+
+        for (int round = 0; round < 600; round++) {
+            group.commit(10);
+            group.run(10);
+            long files = segmentFiles(follower);
+            assertThat(files).as("round %d", round).isBetween(mostFiles, 40L);
+            mostFiles = files;
+        }
+
+        assertThat(follower.status().checkpointIndex()).isGreaterThan(5000);
+    }
+
     @Test
     void followersKeepTheLogOnlyWhileAMemberIsAway() {
         Group group = Group.started(1, 3, new LogTuning(16 << 10, 16 << 10, 8 << 10, 4 << 20, 2 << 10));
@@ -75,6 +93,12 @@ class LogGrowthTest {
         group.run(5000);
 
         assertThat(other.disk.usedBytes()).isLessThan(keptBytes / 3);
+    }
+
+    private static long segmentFiles(Machine machine) {
+        return machine.disk.storage().disk().folder("replica-7").list().stream()
+                .filter(name -> name.startsWith("log-") || name.equals("reused.draft"))
+                .count();
     }
 
     private static long medianOfQuarter(long[] samples, int quarter) {
