@@ -38,15 +38,8 @@ On two local nodes, a thousand payers offered about 8,500 calls a second. The ma
 
 **Cost.** A link that is not crowded tests one flag for each frame, and a timer tests that a map is empty. On a crowded link, a sender's timeouts and its other timers are late too. That includes the time in which a link works off a long outage.
 
-## What is left
+Senders behind other vats, long inboxes and the limit of ten seconds were [dealt with later](backlogs-did-not-reach-their-timers.md).
 
-- **Senders behind other vats.** If timers in one kernel call agents in a second, which call the overloaded third, only the agents' timers wait. The next step is to pass the wait back: a slowed vat's credits could say that it is behind,
-  and hold the caller's timers. Credits are sampled once in 16 KiB, so such a hold must last in proportion. Withholding grants instead would slow two kernels that call each other to the least grant.
-- **Light clients, and light callers of one slow vat.** The first have no timers. The calls of the second wait in that vat's inbox, and not on a link. Both still have only the slowest pace.
-- **The fall in rate was not reproduced,** in the simulator or on one machine. In the profile from 30 machines, turns were 15% of the loop, and seals 29%, with 5% in `Gate.stuck`. Held turns and overdue timers took 9% each.
-  A bounded backlog should avoid most of that, but nobody has measured it. `Gate.stuck` lists up to 256 frames again whenever an old line has moved, and could wait until the line stands still.
-- **An operator's requests have no lane of their own.** They wait for a link's bounded backlog.
-
-**Test.** `LightSendersTest`. Its `theExcessStaysWithPayersThatPayThroughAgents` is expected to fail.
+**Test.** `LightSendersTest`.
 
 Found by: an independent test on separate machines, by a model.

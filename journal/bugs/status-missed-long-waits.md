@@ -12,7 +12,8 @@ On 30 machines it said the same with five million frames waiting. A subscriber w
 | Times in memory, for stretches of frames | Chosen. A stretch lasts 100 ms, or a 64th of the oldest frame's age, so a link that is down for a week keeps under a thousand. |
 
 **Fix.** Each kernel reports the link whose oldest frame has waited longest without passing the receiver's gate. So one figure covers the link and the gate.
-From five seconds on, `status` names the receivers as a problem, and `status --wait` waits for it to end. It does not if a kernel has no leader or a link is stalled, since those explain the wait.
+From five seconds on, `status` names the receivers, and exits with 3. It does not if a kernel has no leader or a link is stalled, since those explain the wait.
+At first `status --wait` waited for that to end. An independent test found that one program's overload then stopped a rolling restart for as long as it lasted, so `--wait` no longer counts it.
 The metric `vatline_link_wait_seconds` has the figure, and `VatlineCallsWaitOnLinks` fires when it stays over a second for two minutes.
 
 A subscriber that is a minute behind, or a gap in the archive, now needs an operator as a parked turn does: `status` exits with 3, but not with `--wait`. `VatlineSubscriberBehind` is the new alert. A topic that never had a subscriber is still only a note.

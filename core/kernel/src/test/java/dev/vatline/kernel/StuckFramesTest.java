@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Registry;
 import dev.vatline.kernel.rig.Script;
@@ -125,6 +126,37 @@ class StuckFramesTest {
         assertThat(script.seen).hasSize(calls);
         assertThat(rows.reads() - readsBefore).isLessThan(10L * calls);
         script.finish();
+    }
+
+    /** The absent vat's calls trickle in, as those of an overloaded link do, and one of the trader's waits for each. */
+    @Test
+    void aLongLineThatKeepsMovingIsNotListedForEachPacket() {
+        int calls = 600;
+        long trader = script.vat("trader", 0);
+        long bank = script.vat("bank", 1);
+        long absent = script.vat("absent", 2);
+        script.on("introduce", play -> {
+            play.tell(play.argument(0), "nothing");
+            play.tell(play.argument(1), "deposit", play.argument(0));
+        });
+        script.on("deposit", play -> play.tell(play.argument(0), "in"));
+        script.settle();
+        List<byte[]> late = script.rig.network.capture(2, 1);
+        for (int call = 0; call < calls; call++) {
+            client.tell(absent, "introduce", bank, trader);
+            script.rig.clock.runFor(1);
+        }
+        script.rig.clock.runFor(5_000);
+        Machine machine = script.rig.machines.get(1);
+        long readsBefore = machine.rows.reads();
+
+        for (byte[] packet : List.copyOf(late)) {
+            machine.use(kernel -> kernel.receive(2, packet));
+            script.rig.clock.runFor(500);
+        }
+
+        assertThat(script.seen).hasSize(calls);
+        assertThat(machine.rows.reads() - readsBefore).isLessThan(5L * calls);
     }
 
     private void relayToASilentKernel(long trader) {

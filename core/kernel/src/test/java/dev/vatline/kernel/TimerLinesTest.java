@@ -4,6 +4,7 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -71,6 +73,28 @@ class TimerLinesTest {
                         .map(Timer::number)
                         .toList());
         script.finish();
+    }
+
+    /** A vat with a backlog of steps has its timers in its line. This one sets each when the last has fired. */
+    @Test
+    void aRepeatingTimerInALongLineReadsNoRows() {
+        Script script = new Script();
+        long bob = script.vat("bob", 0);
+        long laterMillis = script.rig.clock.wallMillis() + 10 * LEAD_MILLIS;
+        script.on("start", play -> IntStream.range(0, 1_000).forEach(i -> set(play, laterMillis + i)));
+        script.on("ring", play -> {
+            fired.add(play.number());
+            set(play, play.delivery.timeMillis() + 10);
+        });
+        script.client.ask(bob, "start", bob);
+        script.client.ask(bob, "ring 0", bob);
+        MemoryRows rows = script.rig.machines.getFirst().rows;
+        long readsBefore = rows.reads();
+
+        script.rig.clock.runFor(10_000);
+
+        assertThat(fired).hasSizeGreaterThan(500);
+        assertThat(rows.reads() - readsBefore).isLessThan(fired.size() / 10);
     }
 
     private void set(Play play, long deadlineMillis) {

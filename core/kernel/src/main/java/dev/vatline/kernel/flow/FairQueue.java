@@ -125,6 +125,21 @@ public final class FairQueue<F extends FairQueue.Flow> {
         wake(flow(id));
     }
 
+    /**
+     * The same, where the size of the piece is known. A new flow with a small one joins the present round. If it were expected
+     * to be large, hundreds of flows with small pieces would pass it for seconds.
+     */
+    public void wake(long id, long size) {
+        F woken = flow(id);
+        Flow flow = woken;
+        if (flow.isNew && !flow.isActive && size < flow.expected) {
+            Flow next = light.peek();
+            flow.charged = next == null ? level : Math.min(next.charged, level + flow.expected - size);
+            flow.expected = size;
+        }
+        wake(woken);
+    }
+
     public void wake(F woken) {
         Flow flow = woken;
         if (!flow.isActive) {

@@ -74,6 +74,12 @@ public final class Envelope {
         return frame instanceof Frame.Resolved && roughCost <= SMALL_COST;
     }
 
+    /** Whether it is a small part of the hosts' work, such as a move, which may be what relieves a backlog. */
+    boolean isControl() {
+        boolean isForHost = frame instanceof Call call && Names.isHost(call.target());
+        return roughCost <= SMALL_COST && (Names.isSystemVat(flow) || isForHost || frame instanceof MoveFrame.Signal);
+    }
+
     /** The object that it calls, or {@link Names#NONE}. */
     long calledObject() {
         return frame instanceof Call call && !Names.isPromise(call.target()) ? call.target() : Names.NONE;

@@ -54,9 +54,6 @@ public final class Gate {
     private static final int STUCK_FRAMES_AT_ONCE = 256;
     private static final int STEP_ROWS = 256;
 
-    /** A line whose oldest frame has changed this recently may be moving again. */
-    private static final long MOVING_MILLIS = 100;
-
     /** What {@code nextKernel} says of a frame that is not for an object. */
     public static final int NOT_FOR_OBJECT = -1;
 
@@ -154,9 +151,6 @@ public final class Gate {
     private long releases;
 
     private long followers;
-
-    /** When the list of this kernel's own stuck frames was last begun anew. */
-    private long ownListMillis;
 
     /** {@code nextKernel} says where a frame for an object goes from here: this kernel, if its vat is here. */
     public Gate(
@@ -501,7 +495,7 @@ public final class Gate {
         return Math.min(link.lowestParked - 1, received(sender));
     }
 
-    /** What has passed beyond {@link #passed}, or null if no frame from a kernel has been here for long, or it has just been told. */
+    /** What has passed beyond {@link #passed}, or null if no frame from a kernel has been here for long, its line still moves, or it has just been told. */
     @Nullable
     StuckFrames stuck(int sender) {
         long passed = passed(sender);
@@ -511,20 +505,20 @@ public final class Gate {
             return null;
         }
         if (stuck == null || stuck.passed != passed) {
+            boolean hasMoved = stuck != null;
             stuck = new StuckFrames(passed);
-            ownListMillis = sender == store.kernel() ? store.timeMillis() : ownListMillis;
+            // The next frame that passes would make a list void, and a long backlog is all old frames.
+            stuck.startMillis = hasMoved ? store.timeMillis() + STUCK_MILLIS : 0;
         }
         stuckFrames.put(sender, stuck);
+        if (store.timeMillis() < stuck.startMillis) {
+            return null;
+        }
         long last = Math.min(received(sender), abandonments.reportable(sender));
-        if (stuck.through < last && !isOwnMovingLine(sender)) {
+        if (stuck.through < last) {
             stuck.through = extend(stuck, sender, last);
         }
         return sender == store.kernel() || stuck.takeTurn(store.timeMillis()) ? stuck : null;
-    }
-
-    /** A kernel asks after each of its own frames that passes, and the next would make the list void. */
-    private boolean isOwnMovingLine(int sender) {
-        return sender == store.kernel() && releases > 0 && store.timeMillis() - ownListMillis < MOVING_MILLIS;
     }
 
     /** Lists some more frames, and returns how far the list is then complete. */

@@ -6,9 +6,10 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.flow.Pacer;
 import dev.vatline.kernel.flow.Window;
-import dev.vatline.kernel.frame.Call;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,11 @@ final class Link {
     private final Grants grants;
     private final Grants.Share share;
     private final Flight flight;
-    private final SlowedSenders slowed;
     private final Pacer pacer = new Pacer();
     private final Ages ages = new Ages();
+
+    /** For the next packet, by object. */
+    private final Map<Long, SlowObjects.Notice> notices = new LinkedHashMap<>();
 
     /** Its key in the set of links that wait for a time. */
     long scheduledMillis = NEVER;
@@ -87,14 +90,13 @@ final class Link {
     /** Whether it has said that it waits for a grant, since it last sent a chunk. */
     private boolean hasAsked;
 
-    Link(int peer, Outbox outbox, Settings settings, Gate gate, Grants grants, Flight flight, SlowedSenders slowed) {
+    Link(int peer, Outbox outbox, Settings settings, Gate gate, Grants grants, Flight flight) {
         this.peer = peer;
         this.outbox = outbox;
         this.settings = settings;
         this.gate = gate;
         this.grants = grants;
         this.flight = flight;
-        this.slowed = slowed;
         share = grants.open(peer, () -> gate.parkedFrames(peer));
         windowBytes = grants.allowanceBytes();
     }
@@ -122,9 +124,28 @@ final class Link {
         return nowMillis < crowdedUntilMillis ? Math.max(0, nowMillis - crowdedSinceMillis) : 0;
     }
 
-    /** Whether a frame has yet to leave its queue, for a peer that answers. */
-    boolean isQueued(long queue, long sequence, long nowMillis) {
-        return isAnswering(nowMillis) && outbox.unsent.firstSequence(queue) <= sequence;
+    long crowdedUntilMillis() {
+        return crowdedUntilMillis;
+    }
+
+    boolean slowsSenders(long nowMillis) {
+        return nowMillis < crowdedUntilMillis && isAnswering(nowMillis);
+    }
+
+    /** About how long a flow's call to an object waits to leave, on a crowded link. */
+    long queueMillis(long flow, long target, long nowMillis) {
+        return ages.millisOf(outbox.unsent.firstSequence(flow, target), nowMillis);
+    }
+
+    /** Whether such a call has yet to leave, for a peer that answers. */
+    boolean isQueued(long flow, long target, long sequence, long nowMillis) {
+        return isAnswering(nowMillis)
+                && (sequence > outbox.sealed() || outbox.unsent.firstSequence(flow, target) <= sequence);
+    }
+
+    void tell(SlowObjects.Notice notice, long nowMillis) {
+        notices.put(notice.object(), notice);
+        oweReport(nowMillis, true);
     }
 
     /** Whether it has more than it can move soon, and a peer that will come back for it. */
@@ -202,12 +223,8 @@ final class Link {
 
     void seal(Encoder encoder, long nowMillis) {
         grants.expectAnswers(outbox.unsealedQuestions());
-        boolean isCrowded = reviewCrowding(nowMillis);
-        outbox.seal(encoder, flight.cost(), windowBytes, nowMillis, (envelope, queue) -> {
-            if (isCrowded && slowsItsVat(envelope, queue)) {
-                slowed.add(envelope.flow(), this, queue, Position.sequence(envelope.position()), nowMillis);
-            }
-        });
+        reviewCrowding(nowMillis);
+        outbox.seal(encoder, flight.cost(), windowBytes, nowMillis);
         ages.note(outbox.passed(), outbox.sealed(), nowMillis);
     }
 
@@ -252,10 +269,10 @@ final class Link {
     }
 
     /**
-     * Returns whether it is crowded: a frame has waited long for a peer that was answering, and it has kept running out of room since.
+     * It is crowded if a frame has waited long for a peer that was answering, and it has kept running out of room since.
      * If that ended as soon as the queue was short, the timers that it had held would fill it far past any bound.
      */
-    private boolean reviewCrowding(long nowMillis) {
+    private void reviewCrowding(long nowMillis) {
         if (isBlocked
                 && isAnswering(nowMillis)
                 && (nowMillis < crowdedUntilMillis
@@ -264,12 +281,6 @@ final class Link {
             crowdedSinceMillis = nowMillis < crowdedUntilMillis ? crowdedSinceMillis : nowMillis;
             crowdedUntilMillis = nowMillis + LONG_MILLIS;
         }
-        return nowMillis < crowdedUntilMillis;
-    }
-
-    /** A flow with a backlog in a queue of its own keeps nobody else waiting, and its window slows only the object that sends. */
-    private boolean slowsItsVat(Envelope envelope, long queue) {
-        return envelope.frame() instanceof Call && !(queue == envelope.flow() && outbox.unsent.hasBacklog(queue));
     }
 
     private boolean isAnswering(long nowMillis) {
@@ -379,7 +390,9 @@ final class Link {
                 outbox.passedStamp(),
                 chunks.isEmpty() ? List.of() : outbox.forks(),
                 chunks,
-                tellsOfStuck ? gate.stuck(peer) : null);
+                tellsOfStuck ? gate.stuck(peer) : null,
+                notices.isEmpty() ? List.of() : List.copyOf(notices.values()));
+        notices.clear();
         boolean isAwaited = asks || !chunks.isEmpty();
         silentSinceMillis = isAwaited ? Math.min(silentSinceMillis, nowMillis) : silentSinceMillis;
         packetMillis = nowMillis;

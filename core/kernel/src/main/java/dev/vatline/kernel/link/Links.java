@@ -3,6 +3,7 @@ package dev.vatline.kernel.link;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * no packet, but they get positions and go through the gate like any other.
  */
 public final class Links {
+    public final Backpressure backpressure = new Backpressure(() -> this.nowMillis, this::tell);
+
     private final int self;
     private final Store store;
     private final Settings settings;
@@ -45,7 +48,6 @@ public final class Links {
     private final RunQueue agenda;
     private final Grants grants;
     private final Flight.Total flying = new Flight.Total();
-    private final SlowedSenders slowed = new SlowedSenders();
     private final ArrivedChunks arrivedChunks;
     private final Doubts doubts;
     private final Table<Outbox.Marks> marks;
@@ -64,6 +66,9 @@ public final class Links {
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nearestDueMillis = Long.MAX_VALUE;
     private long nowMillis;
+
+    /** No link is crowded from this time on. */
+    private long crowdedUntilMillis = Long.MIN_VALUE;
 
     /** @param waitingWork how many turns and other tasks could run now */
     public Links(
@@ -157,6 +162,12 @@ public final class Links {
         if (receiver != self) {
             nearestDueMillis = 0;
         }
+    }
+
+    /** Notes a call that has been posted, for the {@link Backpressure}. */
+    public void noteCall(Envelope call, long target) {
+        Link link = nowMillis < crowdedUntilMillis ? links.get(call.receiver()) : null;
+        backpressure.noteSend(call, target, link != null && link.slowsSenders(nowMillis) ? link : null);
     }
 
     /** The next frame that this kernel has sent to itself. It must go to the gate at once. */
@@ -313,6 +324,9 @@ public final class Links {
                     + self + " remembers " + mostSent + " and " + gate.received(peer));
         }
         link.heard(packet, opened, nowMillis);
+        for (SlowObjects.Notice notice : packet.slowObjects()) {
+            backpressure.objects.hear(notice, nowMillis);
+        }
         if (isForked) {
             link.oweReport(nowMillis, true);
         } else if (!forks.isEmpty()) {
@@ -386,6 +400,7 @@ public final class Links {
 
     /** Stores the new frames, and puts out the packets that are due. They ask for {@code gapMillis} between those that come back. */
     public void seal(int gapMillis, List<Output> outputs) {
+        backpressure.review(nowMillis);
         grants.grant(nowMillis, peer -> {
             link(peer).oweReport(nowMillis, true);
             touch(link(peer));
@@ -395,6 +410,7 @@ public final class Links {
         }
         for (Link link : touched) {
             link.seal(encoder, nowMillis);
+            crowdedUntilMillis = Math.max(crowdedUntilMillis, link.crowdedUntilMillis());
             saveMarks(link);
             link.transmit(nowMillis, gapMillis, outputs);
             if (link.isBacklogged(nowMillis)) {
@@ -407,7 +423,6 @@ public final class Links {
             }
         }
         doubts.seal();
-        slowed.forgetOld(nowMillis);
         touched.clear();
         nearestDueMillis = Long.MAX_VALUE;
         touchedDueMillis = Long.MAX_VALUE;
@@ -432,7 +447,7 @@ public final class Links {
 
     /** See {@link SlowedSenders#delayMillis}. */
     public long timerDelayMillis(long vat) {
-        return slowed.delayMillis(vat, nowMillis);
+        return backpressure.senders.delayMillis(vat, nowMillis);
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */
@@ -483,6 +498,14 @@ public final class Links {
                 .sum();
     }
 
+    /** Release 0.6.0 cannot read a packet with a notice. */
+    private void tell(SlowObjects.Notice notice, int peer) {
+        if (peer != self && !isClosed(peer) && store.version() >= Versions.V7) {
+            link(peer).tell(notice, nowMillis);
+            touch(link(peer));
+        }
+    }
+
     private boolean isBehind(long flow, Link link) {
         return link.isBacklogged(nowMillis) && link.outbox.unsent.hasBacklog(flow);
     }
@@ -522,7 +545,7 @@ public final class Links {
                     doubts,
                     new Skips(peer, store, doubts, skips, gate.oldSkips),
                     storedMarks(peer));
-            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying), slowed);
+            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
         }
         return link;

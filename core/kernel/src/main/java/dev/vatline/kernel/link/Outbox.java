@@ -10,7 +10,6 @@ import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
@@ -188,8 +187,8 @@ final class Outbox {
         return envelope;
     }
 
-    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue, and {@code queued} hears each frame's. */
-    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis, ObjLongConsumer<Envelope> queued) {
+    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue. */
+    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis) {
         if (unsealed.isEmpty()) {
             return;
         }
@@ -210,7 +209,6 @@ final class Outbox {
                 frames = 0;
             }
             queue = next;
-            queued.accept(envelope, queue);
             envelope.write(out);
             frames++;
         }

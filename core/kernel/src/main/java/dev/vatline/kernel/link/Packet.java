@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param passedStamp adds to the report: the last of the receiver's forks that the sender has passed
  * @param forks what the receiver must pass before it takes the chunks
  * @param stuck adds to the report, now and then, while a frame stays at the gate
+ * @param slowObjects those of the sender's that the receiver has called, from version 7 on
  */
 record Packet(
         long number,
@@ -28,12 +29,14 @@ record Packet(
         long passedStamp,
         List<Fork> forks,
         List<Chunk> chunks,
-        @Nullable StuckFrames stuck) {
+        @Nullable StuckFrames stuck,
+        List<SlowObjects.Notice> slowObjects) {
     private static final int VERSION = 3;
     private static final int ASKS = 1;
     private static final int HAS_FORKS = 2;
     private static final int HAS_STUCK = 4;
     private static final int HAS_GAP = 8;
+    private static final int HAS_SLOW_OBJECTS = 16;
 
     /** Far less than a link waits before it probes. */
     static final int LONGEST_GAP_MILLIS = 50;
@@ -71,7 +74,8 @@ record Packet(
                 .tag((asks ? ASKS : 0)
                         | (hasForks ? HAS_FORKS : 0)
                         | (stuck != null ? HAS_STUCK : 0)
-                        | (gapMillis > 0 ? HAS_GAP : 0)));
+                        | (gapMillis > 0 ? HAS_GAP : 0)
+                        | (slowObjects.isEmpty() ? 0 : HAS_SLOW_OBJECTS)));
         if (gapMillis > 0) {
             out.number(gapMillis);
         }
@@ -81,6 +85,9 @@ record Packet(
         out.list(chunks, Chunk::write);
         if (stuck != null) {
             stuck.write(out);
+        }
+        if (!slowObjects.isEmpty()) {
+            out.list(slowObjects, SlowObjects.Notice::write);
         }
         return out.finish();
     }
@@ -94,7 +101,7 @@ record Packet(
             long number = in.amount();
             long wantedBytes = in.amount();
             long acknowledged = in.amount();
-            int flags = in.below(2 * HAS_GAP);
+            int flags = in.below(2 * HAS_SLOW_OBJECTS);
             boolean hasForks = (flags & HAS_FORKS) != 0;
             return new Packet(
                     number,
@@ -106,7 +113,8 @@ record Packet(
                     hasForks ? in.amount() : Fork.NONE,
                     hasForks ? in.list(Fork::read) : List.of(),
                     in.list(Chunk::read),
-                    (flags & HAS_STUCK) != 0 ? StuckFrames.read(in) : null);
+                    (flags & HAS_STUCK) != 0 ? StuckFrames.read(in) : null,
+                    (flags & HAS_SLOW_OBJECTS) != 0 ? in.list(SlowObjects.Notice::read) : List.of());
         });
     }
 }

@@ -23,6 +23,9 @@ final class SendQueue {
     /** The one queue of the flows with a backlog, while they are too finely interleaved to have one each. It has a share for each. */
     private static final long MERGED = SHARED - 1;
 
+    /** The queue of {@linkplain Envelope#isControl control frames} while the shared one is a backlog. It alone overtakes that. */
+    private static final long CONTROL = SHARED - 2;
+
     static final int MOST_OWN_RUNS = 512;
 
     /** A flow with no backlog keeps a queue of its own beside the merged one, until that has this many runs. */
@@ -107,6 +110,11 @@ final class SendQueue {
         return cost;
     }
 
+    /** Whether a flow has more than a quantum waiting in a queue that no other flow shares. */
+    boolean hasBacklogApart(long flow) {
+        return !isMerged(flow) && hasBacklog(flow);
+    }
+
     /** Whether a flow has more than a quantum waiting in a queue of its own. */
     boolean hasBacklog(long flow) {
         return waitingCost(flow) > quantum;
@@ -161,6 +169,9 @@ final class SendQueue {
     long queueOf(Envelope envelope, HeavyRuns.Room room) {
         if (!mustWait) {
             return SHARED;
+        }
+        if (passesBacklog(envelope) && room != HeavyRuns.Room.NONE) {
+            return CONTROL;
         }
         boolean isLight = isLight(envelope.flow());
         long flow = isLight ? hotTargets.targetOf(envelope) : envelope.flow();
@@ -223,10 +234,11 @@ final class SendQueue {
         return !shared.runs.isEmpty();
     }
 
-    /** The frame that is next to leave a queue, or Long.MAX_VALUE. */
-    long firstSequence(long id) {
-        Queue queue = id == SHARED ? shared : own.get(id);
-        return queue == null || queue.runs.isEmpty() ? Long.MAX_VALUE : firstSequence(queue);
+    /** The oldest frame of the queues that a flow's call to an object can be in, or Long.MAX_VALUE. */
+    long firstSequence(long flow, long target) {
+        return Math.min(
+                hasShared() ? firstSequence(shared) : Long.MAX_VALUE,
+                Math.min(firstOwnSequence(flow), firstOwnSequence(target)));
     }
 
     /** The queue whose turn it is. There must be something to send. */
@@ -277,7 +289,7 @@ final class SendQueue {
      * a long shared one that heavy flows have had to use.
      */
     private Queue inPlaceOf(Queue named) {
-        if (!hasShared() && named.id != MERGED) {
+        if (named.id == CONTROL || (!hasShared() && named.id != MERGED)) {
             return named;
         }
         Queue oldest = hasShared() ? shared : named;
@@ -286,6 +298,10 @@ final class SendQueue {
             oldest = firstSequence(queue) < firstSequence(oldest) ? queue : oldest;
         }
         return oldest;
+    }
+
+    private boolean passesBacklog(Envelope envelope) {
+        return shared.cost > backlogCost && envelope.isControl() && waitingCost(envelope.flow()) == 0;
     }
 
     private void removeIfEmpty(Queue queue) {
@@ -328,8 +344,17 @@ final class SendQueue {
         return merged != null && lastMerged.getOrDefault(flow, 0L) >= firstSequence(merged);
     }
 
+    private @Nullable Queue ownQueue(long flow) {
+        return own.get(isMerged(flow) ? MERGED : flow);
+    }
+
+    private long firstOwnSequence(long flow) {
+        Queue queue = ownQueue(flow);
+        return queue == null ? Long.MAX_VALUE : firstSequence(queue);
+    }
+
     private long waitingCost(long flow) {
-        Queue queue = own.get(isMerged(flow) ? MERGED : flow);
+        Queue queue = ownQueue(flow);
         return queue == null ? 0 : queue.cost;
     }
 
@@ -357,7 +382,7 @@ final class SendQueue {
             if (!shared.runs.isEmpty()) {
                 turns.wake(SHARED);
             }
-            turns.wake(id);
+            turns.wake(id, runCost);
         }
     }
 

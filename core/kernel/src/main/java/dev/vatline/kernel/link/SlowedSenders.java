@@ -2,27 +2,35 @@ package dev.vatline.kernel.link;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.LongUnaryOperator;
 
 /**
- * The vats whose timers wait, until a call that they have added to a crowded link has left. Each may be far too light for its
- * own window to slow it. With a few turns' calls from each, the link's queues have a bound.
+ * The vats whose timers wait, until a call that they have added to a long queue has had its turn. Each may be far too light for its
+ * own window to slow it. With a few turns' calls from each, the queue has a bound.
  *
- * <p>A link moves whatever programs do, and a wait also ends by itself, so it is never part of a deadlock. Nothing is stored.
+ * <p>Only timers wait, and a wait ends by itself, so it is never part of a deadlock. Nothing is stored.
  */
 final class SlowedSenders {
-    /** A vat's timeouts wait too, so its timers get a turn this often. */
-    private static final long LONGEST_HOLD_MILLIS = 10_000;
+    /**
+     * A vat's timeouts wait too, so a wait lasts at most this long for each call. With one limit for any number, a step that makes
+     * up for its lateness with more calls would not be slowed at all.
+     */
+    private static final long MILLIS_PER_CALL = 10_000;
+
+    static final long LONGEST_HOLD_MILLIS = 60_000;
 
     private static final long LEAST_POLL_MILLIS = 50;
 
-    private record Hold(Link link, long queue, long sequence, long sinceMillis) {}
+    /** @param leftMillisAt gives, for the present time, the most that is left of the wait */
+    private record Hold(LongUnaryOperator leftMillisAt, long sinceMillis, long mostMillis) {}
 
     /** By flow, oldest first. */
     private final SequencedMap<Long, Hold> holds = new LinkedHashMap<>();
 
     /** Further calls do not prolong a wait, or a vat that others keep calling would never fire a timer. */
-    void add(long flow, Link link, long queue, long sequence, long nowMillis) {
-        holds.putIfAbsent(flow, new Hold(link, queue, sequence, nowMillis));
+    void add(long flow, int calls, LongUnaryOperator leftMillisAt, long nowMillis) {
+        holds.putIfAbsent(
+                flow, new Hold(leftMillisAt, nowMillis, Math.min(calls * MILLIS_PER_CALL, LONGEST_HOLD_MILLIS)));
     }
 
     /** How long until a vat's due timers should ask again, or zero if they may fire. That ends its wait. */
@@ -32,8 +40,9 @@ final class SlowedSenders {
             return 0;
         }
         long heldMillis = nowMillis - hold.sinceMillis;
-        if (heldMillis < LONGEST_HOLD_MILLIS && hold.link.isQueued(hold.queue, hold.sequence, nowMillis)) {
-            return Math.min(Math.max(LEAST_POLL_MILLIS, heldMillis / 4), LONGEST_HOLD_MILLIS - heldMillis);
+        long leftMillis = Math.min(hold.leftMillisAt.applyAsLong(nowMillis), hold.mostMillis - heldMillis);
+        if (leftMillis > 0) {
+            return Math.min(Math.max(LEAST_POLL_MILLIS, heldMillis / 4), leftMillis);
         }
         holds.remove(vat);
         return 0;

@@ -29,6 +29,9 @@ final class StuckFrames {
 
     long through;
 
+    /** At the gate: the time before which nothing is listed. */
+    long startMillis;
+
     private @Nullable Others others;
     private long dueMillis;
 

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.order;
 
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** All that the ordering protocol needs of vats. */
 public interface Mailboxes {
     /** Whether a vat exists and is not ending. */
@@ -22,6 +25,10 @@ public interface Mailboxes {
 
     /** The length of an open vat's inbox. */
     long unreadMail(long vat);
+
+    /** Follows a call's arrival. Returns what says how long the vat's callers should wait, or null if its inbox has not been long. */
+    @Nullable
+    LongSupplier watchInbox(long vat);
 
     /** About how much mail waits for nothing but the processor. */
     long runnableMail();

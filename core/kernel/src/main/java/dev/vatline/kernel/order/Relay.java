@@ -73,6 +73,7 @@ public record Relay(
             return Position.NONE;
         }
         replies.traced().sent(draft.context, steps);
+        links.noteCall(envelope, draft.through.name);
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
         store.noteBytes(Pruning.excessBytes(draft.via));

@@ -114,6 +114,7 @@ public final class Router {
                 }
             }
         } while (endReturned() || retirement.sweepOne() || detours.forgetOne());
+        links.backpressure.endStep();
     }
 
     private void postponeFrom(Envelope first) {
@@ -167,7 +168,7 @@ public final class Router {
 
     private void act(Envelope envelope, @Nullable Frame frame, boolean isCertain) {
         switch (frame) {
-            case Call call -> call(call, envelope.isStranded());
+            case Call call -> call(call, envelope);
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
             case Frame.SpareWatch spare -> standIn(spare);
@@ -228,9 +229,9 @@ public final class Router {
         }
     }
 
-    private void call(Call call, boolean isStranded) {
+    private void call(Call call, Envelope envelope) {
         admit(call);
-        if (isStranded) {
+        if (envelope.isStranded()) {
             replies.reject(call, Errors.stranded());
             return;
         }
@@ -249,7 +250,10 @@ public final class Router {
         if (call.tag() != null) {
             seams.count(call.target(), call.tag());
         }
-        if (!mailboxes.postIfOpen(export.vat, new Mail.Delivery(call))) {
+        if (mailboxes.postIfOpen(export.vat, new Mail.Delivery(call))) {
+            links.backpressure.noteArrival(
+                    call.target(), Position.sender(envelope.position()), mailboxes.watchInbox(export.vat));
+        } else {
             replies.reject(call, export.vat == Names.NONE ? Errors.notCallable() : Errors.vatEnded());
         }
     }

@@ -3,6 +3,8 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import java.util.Objects;
  */
 public final class TimerLines {
     private static final int TIMERS_AT_ONCE = 8;
+    private static final int FRONT_TIMERS = 2 * TIMERS_AT_ONCE;
     private static final long NO_ALARM = Long.MAX_VALUE;
 
     /** The detail of an alarm in the crowd. */
@@ -50,6 +53,9 @@ public final class TimerLines {
 
         long length;
         long alarmMillis = NO_ALARM;
+
+        /** Some of its first timers, in order, since a search of the rows costs more than a turn. This is not stored. */
+        final List<Timer> front = new ArrayList<>(0);
 
         Line(Timer from) {
             this.from = from;
@@ -91,6 +97,12 @@ public final class TimerLines {
     public void add(long vat, Timer timer) {
         store.rowsToChange().insert(timer.key(vat), NO_VALUE);
         Line line = lines.editOrAdd(vat, 0, () -> new Line(timer));
+        if (line.front.size() == line.length || (!line.front.isEmpty() && timer.isBefore(line.front.getLast()))) {
+            line.front.add(-1 - Collections.binarySearch(line.front, timer, Timer.ORDER), timer);
+            line.front
+                    .subList(Math.min(line.front.size(), FRONT_TIMERS), line.front.size())
+                    .clear();
+        }
         line.length++;
         line.from = timer.isBefore(line.from) ? timer : line.from;
         setAlarm(vat, line, line.from.deadlineMillis, false);
@@ -116,11 +128,7 @@ public final class TimerLines {
         // Any other alarm for this very instant may be an earlier timer of the same vat.
         long rungMillis = Math.min(line.alarmMillis, alarms.dueMillis() - 1);
         long untilMillis = Math.min(lastMillis, rungMillis);
-        // Usually only one is due.
-        List<Timer> two = first(vat, line, 2);
-        List<Timer> first = two.size() < 2 || two.getLast().deadlineMillis > untilMillis
-                ? two
-                : first(vat, line, TIMERS_AT_ONCE + 1);
+        List<Timer> first = first(vat, line, untilMillis);
         List<Timer> due = first.stream()
                 .limit(TIMERS_AT_ONCE)
                 .filter(timer -> timer.deadlineMillis <= untilMillis)
@@ -152,13 +160,26 @@ public final class TimerLines {
         }
     }
 
-    private List<Timer> first(long vat, Line line, int limit) {
+    /** A line's first timers: all that can fire at once up to a time, and the one after. */
+    private List<Timer> first(long vat, Line line, long untilMillis) {
+        List<Timer> front = line.front;
+        boolean isEnough = front.size() == line.length
+                || front.size() > TIMERS_AT_ONCE
+                || (!front.isEmpty() && front.getLast().deadlineMillis > untilMillis);
+        if (!isEnough) {
+            front.clear();
+            front.addAll(search(vat, line));
+        }
+        return List.copyOf(front);
+    }
+
+    private List<Timer> search(long vat, Line line) {
         // A search costs several times as much, and most lines of a crowd have one timer.
         if (line.length == 1 && store.rows().get(line.from.key(vat)) != null) {
             return List.of(line.from);
         }
         byte[] end = Key.toBytes(Space.LINED_TIMERS, vat + 1, 0);
-        return store.rows().keys(line.from.key(vat), end, limit).stream()
+        return store.rows().keys(line.from.key(vat), end, (int) Math.min(line.length, FRONT_TIMERS)).stream()
                 .map(Timer::of)
                 .toList();
     }
@@ -166,6 +187,7 @@ public final class TimerLines {
     private void delete(long vat, Timer timer) {
         store.rowsToChange().delete(timer.key(vat));
         Line line = Objects.requireNonNull(lines.edit(vat, 0));
+        line.front.remove(timer);
         if (--line.length == 0) {
             cancelAlarm(vat, line);
             lines.remove(vat, 0);

@@ -17,6 +17,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public final class Vats implements Mailboxes {
 
     private final int cachedRows;
     private final RunnableMail runnableMail = new RunnableMail();
+
+    private final LongInboxes longInboxes = new LongInboxes(runnableMail);
 
     /** The longest queue of a paced object that has moved in the present slice. */
     private long movingCalls;
@@ -91,6 +94,7 @@ public final class Vats implements Mailboxes {
     /** Mail may have been counted for it since its last slice, while it was stopped for a move. */
     public void remove(long id) {
         runnableMail.remove(id);
+        longInboxes.remove(id);
         vats.remove(id, 0);
     }
 
@@ -131,6 +135,21 @@ public final class Vats implements Mailboxes {
     @Override
     public long unreadMail(long id) {
         return Objects.requireNonNull(vats.peek(id, 0)).inbox.length();
+    }
+
+    /** A host has its own way to make its callers take turns, and a client reads at its own pace. */
+    @Override
+    public @Nullable LongSupplier watchInbox(long id) {
+        if (allMail.size() <= Window.LEAST_BUSY_MAIL && longInboxes.isEmpty()) {
+            return null;
+        }
+        Vat vat = Objects.requireNonNull(vats.peek(id, 0));
+        boolean isBusy = !vat.isSession
+                && !Names.isSystemVat(id)
+                && Window.isBusy(vat.inbox.length(), allMail.size(), cachedRows, true);
+        return longInboxes.watch(vat, isBusy, store.timeMillis())
+                ? () -> longInboxes.waitMillis(vats.peek(id, 0), store.timeMillis())
+                : null;
     }
 
     @Override

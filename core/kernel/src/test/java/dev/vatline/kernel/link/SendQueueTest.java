@@ -2,6 +2,7 @@ package dev.vatline.kernel.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,6 +59,26 @@ class SendQueueTest {
         }
         assertThat(queue.isEmpty()).isTrue();
         assertThat(queue.cost()).isZero();
+    }
+
+    @Test
+    void aHostsFramePassesABacklogOfLightFlows() {
+        seal(LongStream.range(100, 20_000)
+                .map(flow -> Names.of(0, flow, Names.Kind.RECORD))
+                .boxed()
+                .toList());
+        seal(List.of(Names.systemVat(0)));
+
+        assertThat(LongStream.range(0, 2).map(_ -> take(queue.next(), true))).contains((long) flows.size());
+    }
+
+    @Test
+    void aFlowsFirstSmallFrameDoesNotWaitForFlowsThatHaveBeenServed() {
+        seal(LongStream.range(0, 500).mapToObj(frame -> frame / 250).toList());
+        LongStream.range(0, 100).forEach(_ -> take(queue.next(), true));
+        queue.add(LIGHT_FLOW, bundle(501));
+
+        assertThat(LongStream.range(0, 10).map(_ -> take(queue.next(), true))).contains(501L);
     }
 
     @Test

@@ -164,7 +164,7 @@ public final class Health {
                 .count();
     }
 
-    /** The work that is left for an operator, in words. Time does not mend it, and nodes may be stopped. */
+    /** The work that is left for an operator, in words. Time may not mend it, and nodes may be stopped. */
     public List<String> waitingWork() {
         return waitingWork(
                 total(Census::parkedTurns),
@@ -202,6 +202,10 @@ public final class Health {
         unanswered(Unanswered::isStuck).forEach(work::add);
         farLags(lag -> !lag.subscriber().isEmpty()).forEach(work::add);
         ArchiveReport.gap(reports).ifPresent(work::add);
+        if (isServing() && stalledLinks().isEmpty()) {
+            addLongWaits("calls wait long between kernels", LinkWait::millis, work);
+            addLongWaits("vats are slowed, since they send more than gets through", LinkWait::crowdedMillis, work);
+        }
         return work;
     }
 
@@ -504,7 +508,7 @@ public final class Health {
     }
 
     /** A link to a kernel that has no leader is no further news. */
-    private void addStalledLinks(List<String> problems) {
+    private List<String> stalledLinks() {
         List<String> stalled = new ArrayList<>();
         for (NodeReport node : reports.nodes()) {
             for (NodeReport.StalledLink link : node.stalledLinks()) {
@@ -522,17 +526,19 @@ public final class Health {
                 }
             }
         }
+        return stalled;
+    }
+
+    private void addStalledLinks(List<String> problems) {
+        List<String> stalled = stalledLinks();
         if (!stalled.isEmpty()) {
             problems.add("calls have not got through for %d seconds or more: %s"
                     .formatted(NodeReport.StalledLink.SECONDS, someOf(stalled)));
-        } else if (isServing()) {
-            addLongWaits("calls wait long between kernels", LinkWait::millis, problems);
-            addLongWaits("vats are slowed, since they send more than gets through", LinkWait::crowdedMillis, problems);
         }
     }
 
     /** Links that move, but too slowly. Very many can lead to one kernel, so the receivers are named. */
-    private void addLongWaits(String trouble, Function<LinkWait, Long> millis, List<String> problems) {
+    private void addLongWaits(String trouble, Function<LinkWait, Long> millis, List<String> work) {
         Map<Integer, Long> millisByReceiver = reports.nodes().stream()
                 .flatMap(node -> node.activity().kernels().stream())
                 .flatMap(kernel -> kernel.longestWait().stream())
@@ -543,7 +549,7 @@ public final class Health {
                 .map(wait -> "%d s for kernel %d".formatted(wait.getValue() / 1000, wait.getKey()))
                 .toList();
         if (!waits.isEmpty()) {
-            problems.add("%s: %s. See `vatline vats --by cpu`".formatted(trouble, someOf(waits)));
+            work.add("%s: %s. See `vatline vats --by cpu`".formatted(trouble, someOf(waits)));
         }
     }
 

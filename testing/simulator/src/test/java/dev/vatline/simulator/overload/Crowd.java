@@ -5,6 +5,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.kernel.Caps;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.machine.Costs;
 import java.time.Duration;
@@ -31,7 +32,12 @@ final class Crowd {
     }
 
     static final class TimedPayer extends Durable<PayerSteps> implements Payer, PayerSteps {
+        private final int memoBytes;
         private int paid;
+
+        TimedPayer(int memoBytes) {
+            this.memoBytes = memoBytes;
+        }
 
         @Override
         public void start(Sink account, Instant first, Duration gap, int payments) {
@@ -40,7 +46,7 @@ final class Crowd {
 
         @Override
         public void pay(Sink account, Instant due, Duration gap, int payments) {
-            var _ = account.take(++paid, new byte[MEMO_BYTES]);
+            var _ = account.take(++paid, new byte[memoBytes]);
             if (payments > 1) {
                 start(account, due.plus(gap), gap, payments - 1);
             }
@@ -72,12 +78,15 @@ final class Crowd {
         }
     }
 
+    /** Payments of this size crowd the link. Small ones get through it, and wait in the accounts' inboxes. */
     private static final int MEMO_BYTES = 2_000;
 
     final Waterworks works;
     final World world;
     final List<Sink> accounts = new ArrayList<>();
     private final List<Payer> payers = new ArrayList<>();
+    private final int memoBytes;
+    private int agents;
 
     /** How many turns the accounts have had. */
     long turns;
@@ -86,13 +95,13 @@ final class Crowd {
     long payerTurns;
 
     Crowd(int replicas) {
+        this(World.plan().replicas(replicas), MEMO_BYTES);
+    }
+
+    Crowd(Plan plan, int memoBytes) {
+        this.memoBytes = memoBytes;
         works = new Waterworks(
-                World.plan()
-                        .regions("east")
-                        .nodesPerRegion(3)
-                        .replicas(replicas)
-                        .instantDisks()
-                        .turnTimes(delivery -> timeOf(delivery.vatName())),
+                plan.regions("east").nodesPerRegion(3).instantDisks().turnTimes(delivery -> timeOf(delivery.vatName())),
                 CAPS);
         world = works.world;
         for (int i = 0; i < PAYERS; i++) {
@@ -105,18 +114,18 @@ final class Crowd {
     }
 
     Payer payerOn(int kernel, String name) {
-        return make(name, Payer.class, Blueprint.of(TimedPayer.class).onKernel(kernel));
+        return make(name, Payer.class, Blueprint.of(TimedPayer.class, memoBytes).onKernel(kernel));
     }
 
-    /** Has each payer reach its account through an agent in kernel 2. */
-    void addAgents() {
+    /** Has each payer reach its account through one more agent. */
+    void addAgents(int kernel) {
         for (int i = 0; i < PAYERS; i++) {
             accounts.set(
                     i,
                     make(
-                            "agent/" + i,
+                            "agent/" + agents++,
                             Sink.class,
-                            Blueprint.of(Agent.class, accounts.get(i)).onKernel(2)));
+                            Blueprint.of(Agent.class, accounts.get(i)).onKernel(kernel)));
         }
     }
 

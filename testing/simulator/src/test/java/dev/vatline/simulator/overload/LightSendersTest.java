@@ -2,13 +2,13 @@ package dev.vatline.simulator.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.kernel.Census;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A crowd offers a kernel more than it can take, and each payer sends too little for its own window to slow it. */
 @Tag("long")
@@ -27,10 +27,12 @@ class LightSendersTest {
         assertThat(crowd.world.census().unacknowledgedFrames()).isLessThan(MOST_FRAMES);
         assertThat(crowd.turns).isGreaterThan(SURGE.toSeconds() * Crowd.CAPACITY * 9 / 10);
         Operator operator = new Operator(crowd.world, "east");
-        assertThat(operator.health().problems())
+        assertThat(operator.health().waitingWork())
                 .anyMatch(line -> line.matches("vats are slowed.* s for kernel 1\\..*"));
-        assertAllPaid(crowd, payments, SURGE.plusSeconds(2));
+        // An overload must not keep `status --wait` from letting a rolling restart go on.
         assertThat(operator.health().problems()).isEmpty();
+        assertAllPaid(crowd, payments, SURGE.plusSeconds(2));
+        assertThat(operator.health().waitingWork()).isEmpty();
     }
 
     @Test
@@ -74,16 +76,66 @@ class LightSendersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the timers of the vats that send on a link are slowed",
-            withExceptions = AssertionError.class)
     void theExcessStaysWithPayersThatPayThroughAgents() {
         Crowd crowd = new Crowd(1);
-        crowd.addAgents();
+        crowd.addAgents(2);
+
+        assertBoundedAtFullRate(crowd);
+    }
+
+    @Test
+    void theExcessStaysWithPayersThatPayThroughThreeAgentsInARow() {
+        Crowd crowd = new Crowd(1);
+        crowd.addAgents(2);
+        crowd.addAgents(0);
+        crowd.addAgents(0);
+
+        assertBoundedAtFullRate(crowd);
+    }
+
+    @Test
+    void theExcessStaysWithPayersWhoseSmallCallsGetThroughTheLink() {
+        Crowd crowd = new Crowd(World.plan().replicas(1), 0);
+        crowd.addAgents(2);
+
+        assertBoundedAtFullRate(crowd);
+    }
+
+    @Test
+    void aVatThatCallsANeighbourOfSlowAgentsKeepsItsTimes() {
+        Crowd crowd = new Crowd(1);
+        crowd.addAgents(2);
+        Sink beside = crowd.works.sinkOn(2);
+        Crowd.Payer bystander = crowd.payerOn(0, "bystander");
         crowd.offer(2, SURGE);
+        crowd.world.run(Duration.ofSeconds(5));
+
+        bystander.start(beside, crowd.world.now(), Duration.ofMillis(10), 200);
+        crowd.world.run(Duration.ofMillis(2_100));
+
+        assertThat(crowd.works.client.await(beside.taken())).isEqualTo(200);
+    }
+
+    @Test
+    void slowedPayersGoOnWhenTheirAgentsKernelHasANewLeader() {
+        Crowd crowd = new Crowd(3);
+        crowd.addAgents(2);
+        int payments = crowd.offer(2, Duration.ofSeconds(6));
+        crowd.world.run(Duration.ofSeconds(5));
+
+        crowd.world.leaderOf(2).crash();
+
+        assertAllPaid(crowd, payments, Duration.ofSeconds(15));
+    }
+
+    private static void assertBoundedAtFullRate(Crowd crowd) {
+        int payments = crowd.offer(2, SURGE);
         crowd.world.run(SURGE);
 
-        assertThat(crowd.world.census().unacknowledgedFrames()).isLessThan(MOST_FRAMES);
+        Census census = crowd.world.census();
+        assertThat(census.unacknowledgedFrames() + census.heldFrames()).isLessThan(MOST_FRAMES);
+        assertThat(crowd.turns).isGreaterThan(SURGE.toSeconds() * Crowd.CAPACITY * 9 / 10);
+        assertAllPaid(crowd, payments, SURGE.plusSeconds(2));
     }
 
     /** An account refuses a payment that is out of order, and a refusal undoes its count. */
