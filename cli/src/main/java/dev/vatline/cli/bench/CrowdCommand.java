@@ -14,10 +14,13 @@ final class CrowdCommand extends Benchmark {
     @Parameters(
             paramLabel = "KIND",
             description =
-                    "overload (payers offer twice their capacity), timers (one in each vat, for one instant) or account (all pay one).")
+                    "overload (payers offer twice their capacity), agents (the same through other vats), timers (one in each vat, for one instant) or account (all pay one).")
     private CrowdBench.Kind kind = CrowdBench.Kind.OVERLOAD;
 
-    @Option(names = "--vats", paramLabel = "N", description = "Default: 100, 1,000,000 and 10,000 for the three kinds.")
+    @Option(
+            names = "--vats",
+            paramLabel = "N",
+            description = "Default: 100, 1,000, 1,000,000 and 10,000 for the four kinds.")
     private @Nullable Integer vats;
 
     @Option(names = "--seconds", paramLabel = "N", description = "How long the payers go on.")
@@ -35,11 +38,12 @@ final class CrowdCommand extends Benchmark {
                 ? vats
                 : switch (kind) {
                     case OVERLOAD -> 100;
+                    case AGENTS -> 1_000;
                     case TIMERS -> 1_000_000;
                     case ACCOUNT -> 10_000;
                 };
         requireWithin("--vats", count, 1, 1_000_000);
-        requireWithin("--seconds", seconds, 1, 120);
+        requireWithin("--seconds", seconds, 1, 300);
         var settings = new CrowdBench.Settings(kind, count, Duration.ofSeconds(seconds), isSpread, heap.mebibytes());
         return CrowdBench.run(settings, javaOptions, this::tell);
     }

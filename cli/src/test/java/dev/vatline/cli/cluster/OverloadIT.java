@@ -38,7 +38,7 @@ class OverloadIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"overload", "timers", "account"})
+    @ValueSource(strings = {"overload", "agents", "timers", "account"})
     void aCrowdFinishesItsWorkBesideANeighbour(String kind) throws Exception {
         assertThat(run("crowd " + kind + " --vats 20 --seconds 1")
                         .get("neighbour_p99_ms")

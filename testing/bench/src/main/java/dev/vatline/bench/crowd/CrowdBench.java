@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,8 @@ public final class CrowdBench {
     public enum Kind {
         /** Payers offer twice their capacity to as many accounts, by their own timers. */
         OVERLOAD,
+        /** The same through agents in a third kernel, until a time. Then the cluster recovers. */
+        AGENTS,
         /** Each vat has one timer, all for one instant. */
         TIMERS,
         /** Payers in eight kernels keep ten calls each under way to one account. */
@@ -88,6 +91,7 @@ public final class CrowdBench {
         progress.accept("creating " + settings.vats + " vats");
         switch (settings.kind) {
             case OVERLOAD -> overload();
+            case AGENTS -> agents();
             case TIMERS -> timers();
             case ACCOUNT -> account();
         }
@@ -128,6 +132,14 @@ public final class CrowdBench {
         long tookMillis = lastMillis(payers.counts()) - startMillis;
         figures.checkEqual(before + offered, checkBooks(payers, accounts), "calls");
         figures.put("capacity_calls_per_s", capacity).put("goodput_share", 1000.0 * offered / tookMillis / capacity);
+    }
+
+    private void agents() {
+        LongSupplier backlog = () -> total(census -> census.unacknowledgedFrames() + census.heldFrames());
+        AgentsRun run = new AgentsRun(client, settings.vats, backlog, figures, progress);
+        double capacity = run.findCapacity();
+        beside(() -> run.overload(capacity, settings.length));
+        run.checkBooks();
     }
 
     private void account() {
