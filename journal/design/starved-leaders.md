@@ -6,16 +6,17 @@ The balancer could copy the kernel to a neighbour, but only from about 41%, and 
 
 ## The rule
 
-A spread kernel is **behind** once every step for half a second has left work undone. It goes to another region, by the usual handover, when all of these hold.
+A kernel is **behind** while its loop is busy for over 98% of each second. The balancer uses the same measure. A spread one goes to another region, by the usual handover, when all of these hold.
 
 | Condition | Why |
 |---|---|
 | The kernel is behind. | A hop through a leader in another region costs up to 80 ms more. Stalls alone cost less. |
-| Its machine is slow. While a kernel is behind, stalls of 15% are enough for that. | A kernel that is too busy for a healthy machine would be behind anywhere. Stalls that the node's own load causes do not count, so an overloaded cluster moves nothing. |
-| The successor's machine is steady, the loop that it has there is under 40% busy, and none of that node's own kernels has been behind for 5 s. | Two kernels on one loop would both fall behind. |
-| The leader is in the kernel's own region. | A successor inherits the backlog, and must not pass it on. |
+| Its machine is slow. While a kernel is behind, it is enough that its loop has had no processor for a quarter of two seconds. | A kernel that is too busy for a healthy machine would be behind anywhere. Stalls that the node's own load causes do not count, so an overloaded cluster moves nothing. |
+| The successor's machine is steady, the loop that it has there is under 40% busy, and its node leads a kernel, none of which has been behind or starved for 5 s. | Two kernels on one loop would both fall behind. A node that leads nothing is cold, and has not shown that it can. |
 
-The lead comes back when the machine has not stalled for 10 s. That time doubles, up to 320 s, if it falls behind again within a minute. The successor keeps the lead through its own small stalls, for as long as it keeps up.
+The lead comes back after a minute, and no sooner than 10 s after timers last lost 15%. That minute doubles, up to 320 s, if the kernel falls behind again within a minute.
+A successor that is itself starved and behind passes the lead to the third region, or else back. Otherwise it keeps the lead through its own stalls.
+The first version [missed two kinds of starvation](../bugs/starved-leaders-that-timers-missed.md).
 
 No packet changes. A follower with no slack just calls itself usual where it would have said steady. So that this does not disturb [the succession](dealing-out-leaders.md), a leader that stops now ranks its steady and usual followers alike.
 The handover already [sends nothing early](starting-over.md#a-leader-that-is-replaced-while-it-lives) from the moment that it holds its batches, so no neighbour starts over.
@@ -25,7 +26,8 @@ The handover already [sends nothing early](starting-over.md#a-leader-that-is-rep
 | Option | Verdict |
 |---|---|
 | Hand over on a backlog alone | One hog, or a benchmark with a closed loop, would send its kernel round the regions. |
-| The age of the oldest mail | It needs a mark in each vat, and misses a backlog that waits in sockets and links. The unbroken spell of work was already seen in [the longest tails](loops-for-followers.md#the-tail). |
+| The age of the oldest mail | It needs a mark in each vat, and misses a backlog that waits in sockets and links. |
+| An unbroken spell of steps that leave work undone | The first version. One step that empties the inboxes ends the spell, though the backlog may wait in links. |
 | A lower limit for slowness, with no backlog | Light kernels on mildly starved machines would move for nothing. |
 | A new kind of fitness for a node with no slack | It is a new form in a packet, for the same effect. |
 | Five seconds of doubt after each request to take over | The rule that asks whether the successor has declined does that job with no timer. |
@@ -39,7 +41,10 @@ A first draft with 75% had a slowest call of 1.4 s around the handover, and 280 
 ## What is left
 
 - **With no loops for followers,** as on two cores, busy nodes have no slack to offer, and a starved leader stays behind until the balancer moves it.
-- A kernel whose turns take over half a millisecond rests between portions, so it may never count as behind.
+- A kernel that rests between portions of heavy turns may never count as behind.
+- Where most machines are starved, few followers are steady, and most leads stay where they are.
+- Rivals that make no timer late are found out only by giving the lead back. That happens less and less often, and at last every 320 s.
+- A processor that is only slower, with no gaps, is left to the balancer.
 - A follower of 0.5.0 calls itself steady whatever its slack.
 
 ## Second reading

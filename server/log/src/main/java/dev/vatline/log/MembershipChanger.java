@@ -180,13 +180,14 @@ final class MembershipChanger {
 
     /**
      * Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. Nor are later stalls, for a
-     * leader in another region that keeps up.
+     * leader in another region, unless it is slow itself and falls behind.
      */
     private Fitness fitnessApartFromTakeover() {
         Fitness fitness = desired.fitness();
-        boolean isExcused =
-                beganSteady && (scope.nowNanos() - beganNanos < TAKEOVER_NANOS || (isAbroad() && !desired.isBehind()));
-        return fitness == Fitness.USUAL && isExcused ? Fitness.STEADY : fitness;
+        boolean isExcused = isAbroad()
+                ? fitness != Fitness.SLOW || !desired.isBehind()
+                : fitness == Fitness.USUAL && scope.nowNanos() - beganNanos < TAKEOVER_NANOS;
+        return beganSteady && isExcused ? Fitness.STEADY : fitness;
     }
 
     private boolean isAbroad() {
@@ -195,13 +196,13 @@ final class MembershipChanger {
 
     /**
      * Whether this leader's machine or disk is slow, and a voter's is not. Leading from another region costs more than stalls do, but
-     * less than a backlog that grows. One that is led from there already is not passed on.
+     * less than a backlog that grows.
      */
     private boolean wouldRelieve(FollowerProgress voter) {
         Fitness fitness = voter.readiness().fitness();
         return (desired.fitness() == Fitness.SLOW
                         && fitness == Fitness.STEADY
-                        && (!desired.areApart(self, voter.member()) || (desired.isBehind() && !isAbroad())))
+                        && (!desired.areApart(self, voter.member()) || desired.isBehind()))
                 || (leading.isOutrunningDisk()
                         && isFarSlower(syncMillis(), voter.readiness().syncMillis()));
     }

@@ -125,7 +125,7 @@ public final class Node implements Acceptor {
                 this::takeFromControl);
         pasts = new KernelPasts(
                 firstLoop, machine.storage(), self.map().kernels().size());
-        backlogs = new Backlogs(firstLoop);
+        backlogs = new Backlogs(firstLoop, machine.cpu());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
 
         var groups = new GroupLoops(self::map, self::id, machine.loops().size(), machine.loopSets());

@@ -16,7 +16,6 @@ public final class StepTimer {
     private long endNanos;
     private long intakeSinceNanos;
     private long lastIntakeNanos;
-    private long behindSinceNanos;
     private boolean isBehind;
 
     /** Returns how long other things have kept a kernel that is behind from its work. */
@@ -36,13 +35,7 @@ public final class StepTimer {
     public void stop(long nowNanos, boolean hasMoreWork) {
         endNanos = nowNanos;
         intakeSinceNanos = nowNanos;
-        behindSinceNanos = isBehind ? behindSinceNanos : nowNanos;
         isBehind = hasMoreWork;
-    }
-
-    /** For how long every step has left work undone. */
-    public long behindNanos() {
-        return isBehind ? endNanos - behindSinceNanos : 0;
     }
 
     /** Leaves a seal's time out of the intake. Otherwise long steps and long seals would lengthen each other. */

@@ -1,5 +1,6 @@
 package dev.vatline.node.load;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -10,6 +11,9 @@ public interface Cpu {
 
     /** The processor time that the process has had. */
     long spentNanos();
+
+    /** The processor time that the calling thread has had. */
+    long threadNanos();
 
     /** Whether a process that had so much processor time in a period delayed its own threads, which says nothing about the machine. */
     default boolean isSaturatedBy(long spentNanos, long periodNanos) {
@@ -54,6 +58,11 @@ public interface Cpu {
                     .totalCpuDuration()
                     .orElse(Duration.ZERO)
                     .toNanos();
+        }
+
+        @Override
+        public long threadNanos() {
+            return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         }
 
         /** About 20 microseconds in which each step needs the last, so that the time depends little on the compiler. */

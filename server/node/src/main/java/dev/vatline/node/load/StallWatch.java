@@ -2,12 +2,16 @@ package dev.vatline.node.load;
 
 import dev.vatline.log.raft.Fitness;
 import dev.vatline.platform.Loop;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds within a second or two that a machine keeps stalling its node, where the balancer needs many reports. One late {@link
  * SpeedProbe} starts a trial: a quick series of timers, whose lateness adds up to the time that was lost.
+ *
+ * <p>Timers miss short stalls, and rivals that a thread which wakes may overtake. A loop that is behind misses neither, so its {@link
+ * Backlogs} can show a machine to be starved too.
  */
 final class StallWatch {
     private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
@@ -25,35 +29,42 @@ final class StallWatch {
 
     private static final double SLOW_SHARE = 0.33;
 
-    /** This much is slow too once a kernel has fallen behind, and for as long as that verdict stands. */
-    private static final double STARVED_SHARE = 0.15;
+    /** This much keeps a starved machine slow. */
+    private static final double STILL_STARVED_SHARE = 0.15;
+
+    /** A process that is warming up may be behind for that reason alone, so it must be starved for this many more seconds. */
+    private static final int WARMING_SECONDS = 5;
 
     /** A verdict stands this long. A node that is slow only while it leads would go back and forth, so it doubles for that one. */
     private static final long FIRST_HOLD_MILLIS = 10_000;
 
     private static final long LAST_HOLD_MILLIS = 320_000;
 
-    /** A backlog takes a while to grow again, so a relapse can come this long after a verdict has ended. */
-    private static final long BACKLOG_RELAPSE_MILLIS = 60_000;
+    /** The first hold for a starved machine, and its time for a relapse. Idle, it may look well, and a wrong return costs seconds. */
+    private static final long STARVED_HOLD_MILLIS = 60_000;
 
     private final Loop loop;
     private final Backlogs backlogs;
     private final Cpu cpu;
+    private final Hold slowHold;
+    private final Hold starvedHold;
     /** Until then the process is starting, and stalls itself. */
     private final long startedMillis;
 
     private volatile Fitness fitness = Fitness.USUAL;
-    private long holdMillis = FIRST_HOLD_MILLIS;
-    private long slowUntilMillis;
     private long unsteadyUntilMillis;
     private boolean isTrying;
-    private boolean hasFallenBehind;
+    private boolean isStarved;
+
+    /** Since a kernel fell behind, or was last judged. */
+    private @Nullable Period backlog;
 
     StallWatch(Loop loop, Cpu cpu, Backlogs backlogs) {
         this.backlogs = backlogs;
         this.loop = loop;
         this.cpu = cpu;
-        slowUntilMillis = loop.steadyMillis() - LAST_HOLD_MILLIS;
+        slowHold = new Hold(FIRST_HOLD_MILLIS);
+        starvedHold = new Hold(STARVED_HOLD_MILLIS);
         startedMillis = loop.steadyMillis() + FIRST_HOLD_MILLIS / 2;
         unsteadyUntilMillis = loop.steadyMillis() + FIRST_HOLD_MILLIS;
     }
@@ -68,34 +79,99 @@ final class StallWatch {
             new Trial().goOn();
         }
         publish();
+        isStarved &= fitness == Fitness.SLOW;
+        watchBacklog();
     }
 
-    private void judge(double stalledShare, boolean isOwnLoad) {
-        long nowMillis = loop.steadyMillis();
-        hasFallenBehind = backlogs.isPresent() || (hasFallenBehind && fitness == Fitness.SLOW);
-        if (stalledShare >= (hasFallenBehind ? STARVED_SHARE : SLOW_SHARE) && !isOwnLoad) {
+    private void watchBacklog() {
+        if (!backlogs.isPresent()) {
+            backlog = null;
+        } else if (fitness == Fitness.SLOW && !isStarved) {
+            judgeStarved();
+        } else if (backlog == null) {
+            backlog = new Period();
+        } else if (backlog.starvedSeconds() >= (backlog.isWarming() ? WARMING_SECONDS : 1)) {
+            if (!backlog.isSaturating()) {
+                judgeStarved();
+            }
+            backlog = null;
+        }
+    }
+
+    private void judgeStarved() {
+        if (!isStarved) {
+            LOG.info(
+                    "A kernel is behind, and this machine takes {}% of its time",
+                    Math.round(100 * backlogs.lostShare()));
+            isStarved = true;
+            starvedHold.begin();
+        }
+        starvedHold.renew(starvedHold.millis);
+    }
+
+    private void judge(double stalledShare) {
+        if (isStarved && stalledShare >= STILL_STARVED_SHARE) {
+            starvedHold.renew(FIRST_HOLD_MILLIS);
+        } else if (stalledShare >= SLOW_SHARE) {
             if (fitness != Fitness.SLOW) {
                 LOG.info("This machine stalls its node for {}% of the time", Math.round(100 * stalledShare));
-                boolean isRelapse =
-                        nowMillis - slowUntilMillis < (hasFallenBehind ? BACKLOG_RELAPSE_MILLIS : FIRST_HOLD_MILLIS);
-                holdMillis = isRelapse ? Math.min(2 * holdMillis, LAST_HOLD_MILLIS) : FIRST_HOLD_MILLIS;
+                slowHold.begin();
             }
-            slowUntilMillis = nowMillis + holdMillis;
+            slowHold.renew(slowHold.millis);
         }
-        publish();
     }
 
     private void publish() {
         long nowMillis = loop.steadyMillis();
-        fitness = nowMillis < slowUntilMillis
+        fitness = nowMillis < Math.max(slowHold.untilMillis, starvedHold.untilMillis)
                 ? Fitness.SLOW
                 : nowMillis < unsteadyUntilMillis ? Fitness.USUAL : Fitness.STEADY;
     }
 
-    private final class Trial {
+    /** How long one kind of verdict stands. That doubles if the next comes within the first hold of its end. */
+    private final class Hold {
+        private final long firstMillis;
+        private long millis;
+        private long untilMillis = loop.steadyMillis() - LAST_HOLD_MILLIS;
+
+        Hold(long firstMillis) {
+            this.firstMillis = firstMillis;
+        }
+
+        void begin() {
+            boolean isRelapse = loop.steadyMillis() - untilMillis < firstMillis;
+            millis = isRelapse ? Math.min(2 * millis, LAST_HOLD_MILLIS) : firstMillis;
+        }
+
+        void renew(long leastMillis) {
+            untilMillis = Math.max(untilMillis, loop.steadyMillis() + leastMillis);
+            publish();
+        }
+    }
+
+    /** What the process has done since some moment. The stalls that it causes itself say nothing of the machine. */
+    private final class Period {
         private final long startMillis = loop.steadyMillis();
         private final long spentNanos = cpu.spentNanos();
         private final long warmingMillis = cpu.warmingMillis();
+        private final long starvedBefore = backlogs.starvedSeconds();
+
+        long starvedSeconds() {
+            return backlogs.starvedSeconds() - starvedBefore;
+        }
+
+        boolean isWarming() {
+            return 2 * (cpu.warmingMillis() - warmingMillis) > loop.steadyMillis() - startMillis;
+        }
+
+        boolean isSaturating() {
+            return cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, (loop.steadyMillis() - startMillis) * 1_000_000);
+        }
+    }
+
+    private final class Trial {
+        private final long startMillis = loop.steadyMillis();
+        private final Period period = new Period();
         private long lastStallMillis = startMillis;
         private long stalledMillis;
 
@@ -117,11 +193,8 @@ final class StallWatch {
             }
             if (isTrying) {
                 goOn();
-            } else if (millis >= TRIAL_MILLIS) {
-                boolean isWarming = 2 * (cpu.warmingMillis() - warmingMillis) > millis;
-                judge(
-                        (double) stalledMillis / millis,
-                        isWarming || cpu.isSaturatedBy(cpu.spentNanos() - spentNanos, millis * 1_000_000));
+            } else if (millis >= TRIAL_MILLIS && !period.isWarming() && !period.isSaturating()) {
+                judge((double) stalledMillis / millis);
             }
         }
     }

@@ -2,6 +2,7 @@ package dev.vatline.node.replica;
 
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.Backlogs;
+import dev.vatline.node.load.BusySpell;
 import dev.vatline.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -10,40 +11,38 @@ import org.jspecify.annotations.Nullable;
  * journal/design/starved-leaders.md.
  */
 final class Slack {
-    /** A kernel is behind once work has waited for this long without a break. */
-    private static final long BEHIND_NANOS = 500_000_000;
-
     /** A kernel that falls behind on a starved machine needs about 60% of a healthy loop. */
     private static final double MOST_BUSY_SHARE = 0.4;
 
-    private static final long PERIOD_NANOS = 1_000_000_000;
+    /** A loop that is less busy than this in a second says too little about its machine. */
+    private static final long LEAST_BUSY_NANOS = 200_000_000;
 
     private final Loop loop;
     private final Backlogs node;
-    private long periodNanos;
+    private final BusySpell spell;
     private long busyNanos;
+    private long ranNanos;
     private boolean isLoopBusy;
     private boolean isBehind;
 
     Slack(Loop loop, Backlogs node) {
         this.loop = loop;
         this.node = node;
-        periodNanos = loop.steadyNanos();
-        busyNanos = loop.busyNanos();
+        spell = new BusySpell(loop, MOST_BUSY_SHARE);
     }
 
-    /** @param driver of the spread kernel, if that runs here */
+    /**
+     * Once a second.
+     *
+     * @param driver of the spread kernel, if that runs here
+     */
     void tick(@Nullable KernelDriver driver) {
-        isBehind = driver != null && driver.behindNanos() >= BEHIND_NANOS;
-        if (isBehind) {
-            node.noteBehind();
+        isBehind = driver != null && driver.behindNanos() > 0;
+        double lostShare = takeLostShare();
+        if (driver != null) {
+            node.note(isBehind, lostShare);
         }
-        long nanos = loop.steadyNanos() - periodNanos;
-        if (nanos >= PERIOD_NANOS) {
-            isLoopBusy = (double) (loop.busyNanos() - busyNanos) > MOST_BUSY_SHARE * (double) nanos;
-            periodNanos += nanos;
-            busyNanos = loop.busyNanos();
-        }
+        isLoopBusy = spell.nanos() > 0;
     }
 
     boolean isBehind() {
@@ -51,6 +50,15 @@ final class Slack {
     }
 
     boolean isAmple() {
-        return !isLoopBusy && !node.isRecent();
+        return !isLoopBusy && node.isLeadingWell();
+    }
+
+    /** For what share of its busy time, since the last call, the loop had no processor. */
+    private double takeLostShare() {
+        long busy = loop.busyNanos() - busyNanos;
+        long ran = node.cpu().threadNanos() - ranNanos;
+        busyNanos += busy;
+        ranNanos += ran;
+        return busy < LEAST_BUSY_NANOS ? 0 : 1 - (double) ran / (double) busy;
     }
 }

@@ -13,10 +13,16 @@ public final class Processor implements Cpu {
     /** A segment that would wait longer than this for the network stack is dropped. */
     private static final long STACK_QUEUE_NANOS = 100_000_000;
 
+    private static final long SLICE_NANOS = 1_000_000;
+
     /** One thread. */
     public final class Worker {
         private long busyUntilNanos;
         private long busyNanos;
+        private long ranNanos;
+
+        /** How long it has worked since it was last put off its core. */
+        private long sliceNanos;
 
         /** How long all its work has taken, by {@link #freeNanos}. */
         long busyNanos() {
@@ -40,11 +46,28 @@ public final class Processor implements Cpu {
                     busy += other.isBusy() && !other.equals(this) ? 1 : 0;
                 }
                 spentNanos += nanos;
+                ranNanos += nanos;
                 long takenNanos = (long) (nanos * Math.max(1, busy / costs.cores()) / share);
+                takenNanos += waitForCore(takenNanos);
                 busyNanos += takenNanos;
                 busyUntilNanos = freeNanos() + takenNanos;
             }
             return freeNanos();
+        }
+
+        /** Its process has been paused for this long, until now. Work that was under way then is that much later. */
+        void delay(long pausedNanos) {
+            if (busyUntilNanos > timeline.nowNanos() - pausedNanos) {
+                busyUntilNanos += pausedNanos;
+                busyNanos += pausedNanos;
+            }
+        }
+
+        private long waitForCore(long workNanos) {
+            sliceNanos = workNanos + (isBusy() || busyUntilNanos == timeline.nowNanos() ? sliceNanos : 0);
+            long slices = sliceNanos / SLICE_NANOS;
+            sliceNanos %= SLICE_NANOS;
+            return (long) (slices * SLICE_NANOS * rivalsShare / (1 - rivalsShare));
         }
     }
 
@@ -54,6 +77,7 @@ public final class Processor implements Cpu {
     private final Worker stack = newWorker();
     private @Nullable Worker running;
     private double share = 1;
+    private double rivalsShare;
     private long spentNanos;
     private long warmNanos;
 
@@ -76,6 +100,11 @@ public final class Processor implements Cpu {
             throw new IllegalArgumentException("a share is above 0 and at most 1, not " + value);
         }
         share = value;
+    }
+
+    /** Has other programs take this share of the time from a thread that stays busy. One that wakes is on time, as on Linux. */
+    public void contend(double value) {
+        rivalsShare = value;
     }
 
     /** Has its process warm up until this time. That makes nothing slower. */
@@ -102,6 +131,11 @@ public final class Processor implements Cpu {
     @Override
     public long spentNanos() {
         return spentNanos;
+    }
+
+    @Override
+    public long threadNanos() {
+        return running == null ? 0 : running.ranNanos;
     }
 
     /** Makes the running task take this much longer. Its loop's clock shows that at once, and its other tasks wait. */

@@ -2,6 +2,8 @@ package dev.vatline.simulator.machine;
 
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +20,13 @@ public final class SimulatedProcess {
     private final Timeline timeline;
     private final long startedNanos;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private final List<Processor.Worker> threads = new ArrayList<>();
     private LongSupplier workNanos = () -> 0;
     private long wallOffsetMillis;
     private long skippedMillis;
     private Processor processor;
     private int resumptions;
+    private long pausedNanos;
     private boolean paused;
     private boolean dead;
     private @Nullable Loop running;
@@ -52,11 +56,14 @@ public final class SimulatedProcess {
     }
 
     public Loop newLoop() {
-        return new SimulatedLoop();
+        SimulatedLoop loop = new SimulatedLoop();
+        threads.add(loop.thread);
+        return loop;
     }
 
     /** Tasks that fall due wait, in order, until {@link #resume}. The clocks go on. */
     public void pause() {
+        pausedNanos = paused ? pausedNanos : timeline.nowNanos();
         paused = true;
     }
 
@@ -70,6 +77,9 @@ public final class SimulatedProcess {
     }
 
     public void resume() {
+        if (paused) {
+            threads.forEach(thread -> thread.delay(timeline.nowNanos() - pausedNanos));
+        }
         resumptions++;
         paused = false;
         timeline.after(0, this::runWaiting);

@@ -9,6 +9,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -73,7 +74,7 @@ final class Starvation {
     void start() {
         world.network().tap(this::watch);
         call(dice.nextInt(36, 42));
-        stall(dice.nextInt(12, 16));
+        stall(dice.nextInt(14, 17));
     }
 
     boolean hasHandedOver() {
@@ -119,11 +120,18 @@ final class Starvation {
                 && PeerMessage.isDatagram(packet)
                 && PeerMessage.decode(packet) instanceof PeerMessage.Replication sent
                 && sent.group() == kernel
-                && Packets.decode(sent.packet()) instanceof Message.TakeOver) {
+                && Packets.decode(sent.packet()) instanceof Message.TakeOver
+                && isStillMeantToLead()) {
             hasHandedOver = true;
             SimulatedNode victim = dice.nextBoolean() ? starved : world.node(to.nodeName());
             world.after(Duration.ofMillis(dice.nextInt(4) == 0 ? 0 : dice.nextInt(300)), () -> strike(victim));
         }
+    }
+
+    /** The balancer moves a kernel that stays behind, and that ends in a handover too. */
+    private boolean isStillMeantToLead() {
+        ClusterMap map = starved.metadata().map();
+        return map.node(map.kernel(kernel).replicas().getFirst()).name().equals(starved.name());
     }
 
     /** A successor that is paused sleeps until the world heals, and wakes to a leader that has gone on. */

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Six spread kernels run ahead, on machines of four cores. Each keeps calling its neighbour, at a rate that nothing slows. */
 @Tag("long")
@@ -84,6 +85,10 @@ class StarvedLeaderTest {
         assertThat(load.terms()).containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
 
         load.starved.clear();
+        load.percents[STARVED] = 0;
+        load.run(25);
+        assertThat(load.terms()).as("it is tried again only after a minute").containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
+        load.percents[STARVED] = 68;
         for (int second = 0; second < 15 && starved.drivers().isEmpty(); second++) {
             load.run(1);
         }
@@ -91,6 +96,80 @@ class StarvedLeaderTest {
         assertThat(load.world.leaderOf(STARVED)).isEqualTo(starved);
         assertThat(load.terms()).containsExactly(1L, 1L, 1L, 3L, 1L, 1L);
         load.finish();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderIsRelievedOnceThoughItsTimersAreNeverLate(boolean hasRivals) {
+        Load load = new Load(plan, 68, STARVED);
+        SimulatedNode starved = load.world.leaderOf(STARVED);
+        if (hasRivals) {
+            starved.host().processor().contend(0.4);
+        } else {
+            load.starve(starved, ofMillis(2), ofMillis(5));
+        }
+
+        load.run(5);
+        assertThat(load.world.leaderOf(STARVED)).isNotEqualTo(starved);
+        load.run(6);
+
+        assertThat(load.run(15)).isLessThan(USUAL_WORST);
+        assertThat(load.terms()).containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
+        load.finish();
+    }
+
+    @Test
+    void aSuccessorThatIsStillBehindDoesNotGiveTheLeadBackForAFewStalls() {
+        Load load = new Load(plan, 68, STARVED);
+        load.starve(load.world.leaderOf(STARVED));
+        load.run(5);
+        SimulatedNode successor = load.world.leaderOf(STARVED);
+        load.percents[STARVED] = 100;
+
+        load.starve(successor, ofMillis(6), ofMillis(40));
+        load.run(18);
+
+        assertThat(load.terms()).containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
+    }
+
+    @Test
+    void aSuccessorThatIsStarvedTooPassesTheLeadToTheThirdRegion() {
+        Load load = new Load(plan, 68, STARVED);
+        SimulatedNode starved = load.world.leaderOf(STARVED);
+        starved.host().processor().contend(0.4);
+        load.run(5);
+        SimulatedNode successor = load.world.leaderOf(STARVED);
+
+        successor.host().processor().contend(0.5);
+        load.run(6);
+
+        assertThat(load.world.leaderOf(STARVED)).isNotIn(starved, successor);
+        assertThat(load.terms()).containsExactly(1L, 1L, 1L, 3L, 1L, 1L);
+    }
+
+    @Test
+    void noLeadGoesToAMachineThatStarvesItsOwnKernel() {
+        Load load = new Load(plan, 30, 0, 1, 2, 4, 5);
+        load.percents[STARVED] = 68;
+        load.world.nodes().forEach(node -> node.host().processor().contend(0.4));
+
+        load.run(8);
+
+        assertThat(load.terms()).containsOnly(1L);
+    }
+
+    @Test
+    void aKernelThatIsTooBusyForAHealthyMachineStaysThere() {
+        Load load = new Load(plan, 68, STARVED);
+        load.percents[STARVED] = 110;
+
+        load.run(6);
+
+        assertThat(load.world.leaderOf(STARVED).drivers())
+                .singleElement()
+                .satisfies(driver -> assertThat(driver.behindNanos())
+                        .isGreaterThan(ofSeconds(4).toNanos()));
+        assertThat(load.terms()).containsOnly(1L);
     }
 
     @Test
@@ -181,8 +260,12 @@ class StarvedLeaderTest {
 
         /** Stops a node for 30% of the time, which is too little for its machine to count as slow by that alone. */
         void starve(SimulatedNode node) {
+            starve(node, ofMillis(15), ofMillis(50));
+        }
+
+        void starve(SimulatedNode node, Duration stall, Duration period) {
             starved.add(node);
-            stall(node);
+            stall(node, stall, period);
         }
 
         /** Returns the time of the slowest call that ended meanwhile. */
@@ -225,11 +308,11 @@ class StarvedLeaderTest {
                     .orElseThrow();
         }
 
-        private void stall(SimulatedNode node) {
+        private void stall(SimulatedNode node, Duration stall, Duration period) {
             if (starved.contains(node)) {
                 node.pause();
-                world.after(ofMillis(15), node::resume);
-                world.after(ofMillis(50), () -> stall(node));
+                world.after(stall, node::resume);
+                world.after(period, () -> stall(node, stall, period));
             }
         }
 
