@@ -100,7 +100,7 @@ So that follower now takes the spare loop, or the freest of its set, when its re
 | In the next 9 s | 5,578 ms, and still slowing | 257 ms |
 | Light load, 6 and 36 nodes, three seeds, running ahead or not: around the kill | 686 to 770 ms | 691 to 766 ms |
 
-The cost of those hand-offs on real machines is not measured. A node with several kernels has only one spare loop for all such followers, so some of them still share a leader's.
+The cost of those hand-offs on real machines is not measured. When the spare loop is taken too, such a follower [takes a followers' loop](../bugs/two-leaders-shared-a-thread.md).
 
 ## The tail
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * <p>The loops form one set, or one set for each region of a spread cluster. A kernel is in the set of its own region on every
  * node. So followers never wait behind turns, a lost region's kernels get loops to themselves, and logs' packets and notices
  * reach their loops with no hand-off. Beside several sets there is a spare loop. A kernel that this node is given to lead takes
- * that or another free one, if its usual loop already has a leader. So does a spread kernel that it follows in the leader's own
+ * that, or else another that has no leader, if its usual loop has one. So does a spread kernel that it follows in the leader's own
  * region, since it is next in line to lead that. See journal/design/loops-for-followers.md.
  *
  * <p>A group keeps its loop until the process ends, whatever becomes of the map. Two loops could otherwise open one folder.
@@ -85,7 +85,10 @@ public final class GroupLoops {
                 .flatMap(seat -> Stream.ofNullable(fixed.get(seat.kernel())))
                 .toList();
         int first = usual - usual % loopsOfSet;
-        return IntStream.concat(IntStream.of(usual, sets * loopsOfSet), IntStream.range(first, first + loopsOfSet))
+        int spare = sets * loopsOfSet;
+        return IntStream.concat(
+                        IntStream.of(usual, spare),
+                        IntStream.range(first, first + spare).map(loop -> loop % spare))
                 .boxed()
                 .min(Comparator.comparingInt(loop -> Collections.frequency(taken, loop)))
                 .orElseThrow();

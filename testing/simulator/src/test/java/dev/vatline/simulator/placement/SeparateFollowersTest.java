@@ -49,6 +49,26 @@ class SeparateFollowersTest {
     }
 
     @Test
+    void amongSixReplicasNoTwoKernelsThatANodeMayLeadInTheirRegionShareALoop() {
+        ClusterMap map = World.plan()
+                .spreadReplicas()
+                .replicas(6)
+                .kernelsPerNode(2)
+                .start()
+                .map();
+
+        for (ClusterMap.Member node : map.nodes()) {
+            GroupLoops loops = new GroupLoops(() -> map, node::id, GroupLoops.count(3, 2), 3);
+            assertThat(map.kernels().stream()
+                            .filter(seat -> seat.replicas().contains(node.id())
+                                    && seat.region().equals(node.region()))
+                            .map(seat -> loops.of(seat.kernel())))
+                    .hasSize(4)
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
     void aKernelGetsItsLoopOnceTheMapHasItAndKeepsThatLoopIfTheMapGoesBack() {
         ClusterMap small =
                 World.plan().spreadReplicas().nodesPerRegion(1).start().map();
