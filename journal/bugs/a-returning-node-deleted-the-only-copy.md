@@ -26,7 +26,9 @@ The last entry is compared, and not the hard state. A replica takes its group's 
 **Cost.** A replica that has moved away stays for about a second longer, and for as long as its kernel does not serve. After an override that
 lost nothing, a returning node may keep a folder that nobody needs.
 
-**What is left.** A returning node that is still a member replaces the entries that it did not know to be committed, as after any election.
-Those are the last second's at most, and only before version 6, or if the node returns before the command has removed it.
+**Its last entries.** At first, a returning node that was still a member replaced the entries that it did not know to be committed, as after any election.
+A leader that crashes just after an answer has such an entry. Now `LogWriter` copies the segments that have them, before the write that replaces them, if an override lies between
+their term and its own. To treat the replica as diverged would also have kept its checkpoint, but would send it to the gate, and an override's own survivors can have such entries.
+The copy delays that one write by a segment or two of 16 MiB, and is also made after an override that lost nothing.
 
 **Test.** `ReturningReplicaTest`.

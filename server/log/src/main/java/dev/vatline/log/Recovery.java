@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.file.GivenUpFiles;
 import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.raft.HardState;
 import dev.vatline.log.raft.Log;
@@ -21,8 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * What a replica found in its folder: a checkpoint, and as much of the log after it as is intact. Nothing that is
@@ -31,9 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Recovery {
     static final String CHECKPOINT_PREFIX = "checkpoint-";
-
-    private static final String DAMAGED_PREFIX = "damaged-";
-    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
     private final DiskScope scope;
     private final Storage storage;
@@ -111,8 +107,7 @@ final class Recovery {
 
     /** Whether a folder may have commits that its group, which has reached this term, has given up. Blocks. */
     static boolean mayBeOnlyCopy(Disk folder, int group, int groupTerm) {
-        return folder.list().stream().anyMatch(name -> name.startsWith(DAMAGED_PREFIX))
-                || predatesOverride(folder, group, groupTerm);
+        return GivenUpFiles.areIn(folder) || predatesOverride(folder, group, groupTerm);
     }
 
     /** The hard state would not show it, since a replica takes its group's term as soon as it hears of that. */
@@ -290,14 +285,10 @@ final class Recovery {
     }
 
     private static void setAside(Disk folder, LogFiles files, long generation, long salt) {
-        String prefix = DAMAGED_PREFIX + "%08x-".formatted((int) salt);
+        String prefix = GivenUpFiles.prefix(salt);
         files.setAside(prefix);
         otherCheckpoints(folder, generation).forEach(name -> folder.rename(name, prefix + name));
-        folder.sync();
-        LOGGER.warn(
-                "The files that the replica gives up are kept in {} as {}*. Delete them when they are of no more use",
-                folder,
-                prefix);
+        GivenUpFiles.finish(folder, prefix);
     }
 
     private void inspectCheckpoint(boolean hasFailedRead) {

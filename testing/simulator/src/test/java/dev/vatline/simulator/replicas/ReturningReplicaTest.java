@@ -18,7 +18,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that returns gives up a replica only if its kernel has everything that the replica has. */
 class ReturningReplicaTest {
@@ -57,7 +56,6 @@ class ReturningReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(value = "they are replaced as after any election", withExceptions = AssertionError.class)
     void aReplicaThatMissedAnOverrideSetsAsideTheEntriesThatItDidNotKnowToBeCommitted() {
         create();
         Client client = client();
