@@ -130,3 +130,4 @@ election, and the others were not traced. Thirteen more such faults on a quieter
   They are also undone if [a later leader of that kernel told the map](../bugs/taken-back-batch-of-an-abandoned-kernel.md) that it had taken them back. An override that loses commits can undo what neighbours had made final.
 - A program's log can show lines from a turn that was undone, as it can after any change of leader.
 - With [hundreds of kernels in a region](../measurements/running-ahead-at-scale.md), any node's pause holds up every hop into it.
+- [Later rules](what-goes-early.md) send fewer packets early, and bound how far trouble spreads.

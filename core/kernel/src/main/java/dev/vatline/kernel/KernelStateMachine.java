@@ -238,6 +238,7 @@ final class KernelStateMachine implements Kernel {
         hosting.moving.seal(pressure);
         protocol.links.seal(pressure.packetGapMillis(), outputs);
         clockedPackets.addClock(outputs);
+        protocol.chainHops.mark(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
         agenda.seal();

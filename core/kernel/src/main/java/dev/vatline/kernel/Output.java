@@ -8,11 +8,21 @@ public sealed interface Output {
      * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
      * @param roundTripMillis how soon the peer has ever answered
      * @param sureMillis the time of the seal if its node was sure of that, or else zero. An odd one is not confirmed yet.
+     * @param isMidChain whether it {@linkplain dev.vatline.kernel.order.ChainHops passes a chain on}
      */
-    record ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis, long sureMillis)
+    record ForKernel(
+            int peer, byte[] packet, boolean awaited, long roundTripMillis, long sureMillis, boolean isMidChain)
             implements Output {
+        public ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis, long sureMillis) {
+            this(peer, packet, awaited, roundTripMillis, sureMillis, false);
+        }
+
+        public ForKernel midChain() {
+            return new ForKernel(peer, packet, awaited, roundTripMillis, sureMillis, true);
+        }
+
         public ForKernel sealedAt(long millis) {
-            return new ForKernel(peer, packet, awaited, roundTripMillis, millis);
+            return new ForKernel(peer, packet, awaited, roundTripMillis, millis, isMidChain);
         }
     }
 

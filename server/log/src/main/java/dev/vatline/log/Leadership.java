@@ -65,6 +65,15 @@ public interface Leadership {
      */
     void delegate(int releaser, byte[] packet, Runnable fallback);
 
+    /**
+     * Runs {@code then} once the next batch and what is {@linkplain #delegate delegated} with it have left for the followers, or it
+     * has committed. They can then learn of the commit with no more help from this leader. Tasks run in the order given.
+     * A leader that leaves gaps between its syncs runs it at once, since each hop of a chain would otherwise wait for a gap.
+     */
+    default void whenHandedOn(Runnable then) {
+        then.run();
+    }
+
     /** How much longer the last sync took on the slowest replica than on the quickest. */
     long syncLagMillis();
 

@@ -285,6 +285,11 @@ final class Leading implements Leadership, TentativeBatches, Rows {
     }
 
     @Override
+    public void whenHandedOn(Runnable then) {
+        releases.whenHandedOn(then);
+    }
+
+    @Override
     public long syncLagMillis() {
         long slowest = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
         long quickest = slowest;

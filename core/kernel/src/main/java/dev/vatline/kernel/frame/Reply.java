@@ -26,6 +26,11 @@ public record Reply(
         return new Reply(Names.NONE, false, 0, watcher);
     }
 
+    /** Whether its call was made as another's tail call. */
+    public boolean followsTailCall() {
+        return tailCalls > 0 || (watcher != null && watcher.ran());
+    }
+
     void write(Encoder out) {
         out.optional(watcher, Watcher::write).flag(place != Names.NONE);
         if (place != Names.NONE) {

@@ -32,6 +32,7 @@ public record Forwarding(
         Places places,
         Replies replies,
         Relay relay,
+        ChainHops chainHops,
         Retirement retirement,
         UnseenResults unseen,
         Pruning pruning,
@@ -207,6 +208,7 @@ public record Forwarding(
                     call.lineage().behind(place.lineage),
                     carrier -> transit.move(call.steps(), carrier),
                     call.context());
+            chainHops.note(draft.through());
             relay.forward(draft, call, place);
         }
     }

@@ -41,6 +41,7 @@ public final class Protocol {
     public final Retirement retirement;
     public final Places places;
     public final TracedCalls traced = new TracedCalls();
+    public final ChainHops chainHops = new ChainHops();
     public final Replies replies;
     public final Connections connections;
     public final Forwarding forwarding;
@@ -141,6 +142,7 @@ public final class Protocol {
                 places,
                 replies,
                 relay,
+                chainHops,
                 retirement,
                 unseen,
                 pruning,

@@ -77,6 +77,7 @@ public final class Sending {
     private final Replies replies;
     private final Connections connections;
     private final Relay relay;
+    private final ChainHops chainHops;
 
     Sending(int self, Protocol protocol, Relay relay) {
         this.self = self;
@@ -93,6 +94,7 @@ public final class Sending {
         this.replies = protocol.replies;
         this.connections = protocol.connections;
         this.relay = relay;
+        this.chainHops = protocol.chainHops;
     }
 
     /** Makes an object of {@code owner}'s, in the c-list of {@code maker}. */
@@ -178,7 +180,12 @@ public final class Sending {
                 context);
         long position = switch (result) {
             case Result.Unused _ -> relay.relay(draft, messages.size(), Reply.NONE, false);
-            case Result.Returned(Reply reply) -> relay.relay(draft, messages.size(), reply, true);
+            case Result.Returned(Reply reply) -> {
+                if (reply.followsTailCall()) {
+                    chainHops.note(through);
+                }
+                yield relay.relay(draft, messages.size(), reply, true);
+            }
             case Result.Awaited(long promise, boolean _) -> post(actor, draft, result, promise, Names.NONE);
             case Result.Held(long promise, int _) -> post(actor, draft, result, promise, promise);
         };
@@ -293,6 +300,7 @@ public final class Sending {
                     Lineage.NONE,
                     carrier -> transit.move(rest, carrier),
                     call.context().ofRest(trace));
+            chainHops.note(through);
             relay.relay(draft, rest.length(), call.reply(), false);
         } else {
             transit.discard(rest);

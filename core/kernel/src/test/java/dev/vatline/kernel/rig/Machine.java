@@ -274,7 +274,7 @@ public final class Machine {
 
     private void release(Output output) {
         switch (output) {
-            case Output.ForKernel(int peer, byte[] packet, boolean _, long _, long _) ->
+            case Output.ForKernel(int peer, byte[] packet, boolean _, long _, long _, boolean _) ->
                 rig.network.send(id, peer, packet);
             case Output.Preview _ -> throw new AssertionError("the rig wants no previews");
             case Output.ForClient(long connection, byte[] packet) -> {

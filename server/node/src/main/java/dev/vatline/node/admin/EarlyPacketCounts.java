@@ -25,7 +25,11 @@ public record EarlyPacketCounts(List<Long> counts) {
         /** The sender's batch was too large to undo. */
         TOO_LARGE,
         /** The receiver had such a batch, or was changing to version 6. This is counted at the receiver. */
-        REFUSED
+        REFUSED,
+        /** The sender calls many neighbours, and the packet was not in the middle of a chain. */
+        BUSY_REGION,
+        /** The sender's work already depended on too many kernels. */
+        MANY_CAUSES
     }
 
     public static EarlyPacketCounts from(Map<Outcome, Long> counts) {

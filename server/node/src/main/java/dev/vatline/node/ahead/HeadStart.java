@@ -63,17 +63,18 @@ final class HeadStart {
         return Math.max(0, Math.min(lateNanos - HARMLESS_NANOS, CATCHING_UP * (lateNanos - excusedNanos)));
     }
 
-    /** Sends a packet once the head start is over, and after those before it. */
+    /**
+     * Sends a packet of the present batch once the head start is over, and after those before it. It also waits until the followers
+     * need nothing more from this leader to store that batch, so that a leader that stops holds up nobody who has run its packets.
+     */
     void follow(Runnable sending) {
-        long nanos = nanos();
-        if (held.isEmpty() && nanos == 0) {
-            sending.run();
-            return;
-        }
-        held.add(new Held(loop.steadyNanos() + nanos, sending));
-        if (held.size() == 1) {
-            loop.schedule(nanos, this::sendDue);
-        }
+        Held packet = new Held(loop.steadyNanos() + nanos(), sending);
+        log.whenHandedOn(() -> {
+            held.add(packet);
+            if (held.size() == 1) {
+                sendDue();
+            }
+        });
     }
 
     private void sendDue() {

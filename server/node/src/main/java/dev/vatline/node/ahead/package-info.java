@@ -21,6 +21,7 @@
  *   <li>Only a confirmed leader decides a need on a kernel that is gone. A follower goes by fates, and by its log.
  *   <li>The map answers for an abandoned kernel's batch only if it cannot have lost word of it, or an operator says to.
  *   <li>A leader that has heard of the map's doubt sends nothing early until it has ended that.
+ *   <li>An early packet names the batch that made it, or a later one of the same term.
  *   <li>A leader sends early only under a flag that is final, and a successor that finds the flag tells the map first.
  * </ul>
  */

@@ -60,6 +60,10 @@ public final class TakeBackRun {
     public record Outcome(long seed, Set<Event> events, boolean hasRelievedLeader, Optional<String> failure) {}
 
     private static final String AHEAD = "west";
+
+    /** With so many, and many calls, some packets wait for their commits and are taken along by early ones. */
+    private static final int BUSY_KERNELS = 5;
+
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int LAST_STOP_MILLIS = 250;
     private static final Duration UNTIL_STEADY = Duration.ofSeconds(11);
@@ -72,6 +76,7 @@ public final class TakeBackRun {
     private final SplittableRandom dice;
     private final Set<Event> events = EnumSet.noneOf(Event.class);
     private final boolean beginsOld;
+    private final boolean isBusy;
     private final World world;
     private final Client client;
     private final List<Courier> couriers = new ArrayList<>();
@@ -83,10 +88,11 @@ public final class TakeBackRun {
     private TakeBackRun(long seed, boolean isStarved) {
         dice = new SplittableRandom(seed * 83);
         beginsOld = dice.nextInt(4) == 0;
+        isBusy = !isStarved && seed % 8 == 5;
         Plan plan = World.plan()
                 .seed(seed)
                 .programs(Stamper.class.getClassLoader())
-                .nodesPerRegion(dice.nextInt(4) == 0 ? 3 : 2)
+                .nodesPerRegion(isBusy ? BUSY_KERNELS : dice.nextInt(4) == 0 ? 3 : 2)
                 .replicas(!beginsOld && seed % (isStarved ? 4 : 16) == 0 ? 6 : 3)
                 .spreadReplicas()
                 .separateFollowers(isStarved || new SplittableRandom(seed * 97).nextInt(3) == 0)
@@ -241,7 +247,7 @@ public final class TakeBackRun {
                 at = route.getLast();
             }
             answers.add(client.future(couriers.get(first).carry(first, 0, route)));
-            gap = dice.nextInt(1, 90);
+            gap = dice.nextInt(1, isBusy ? 8 : 90);
             world.run(Duration.ofMillis(gap));
         }
     }
