@@ -300,10 +300,11 @@ final class NodeLoop implements PeerRouter.Listener {
                 };
         if (handedBytes.get() < MAX_HANDED_BYTES) {
             handedBytes.addAndGet(bytes);
-            loop.execute(() -> {
+            Runnable taking = () -> {
                 handedBytes.addAndGet(-bytes);
                 take(sender, message);
-            });
+            };
+            loop.hand(taking, !(message instanceof LinkPacket));
         }
     }
 

@@ -4,8 +4,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread of control and its clocks. Each piece of state belongs to one loop. Only {@link #execute} may be called
- * from outside it.
+ * One thread of control and its clocks. Each piece of state belongs to one loop. Only {@link #execute} and
+ * {@link #hand} may be called from outside it.
  */
 public interface Loop {
     /** A task that has not run yet. */
@@ -15,6 +15,15 @@ public interface Loop {
 
     /** Runs a task later, after those already waiting. */
     void execute(Runnable task);
+
+    /**
+     * As {@link #execute}, for taking a packet that another thread has read. Such tasks keep their order, and may pass others. Unless
+     * one is urgent it waits for the end of a {@linkplain #doze nap}, as its packet would in a socket. The loop must have been given
+     * an ordinary task before. See journal/design/couriers.md.
+     */
+    default void hand(Runnable task, boolean isUrgent) {
+        execute(task);
+    }
 
     /** As {@link #execute}, from this loop. What the task sends may share a write with what has just been sent. */
     default void beforeWriting(Runnable task) {

@@ -64,6 +64,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void hand(Runnable task, boolean isUrgent) {
+        rounds.hand(task, isUrgent);
+    }
+
+    @Override
     public void beforeWriting(Runnable task) {
         rounds.writes.addFirst(task);
     }

@@ -3,6 +3,8 @@ package dev.vatline.platform.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class Rounds extends SingleThreadIoEventLoop {
     final ArrayDeque<Runnable> writes = new ArrayDeque<>();
 
+    /** Packets that other threads have read. They count as this loop's own reading, and so come before its timers. */
+    private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
+
+    private final AtomicInteger arrivalCount = new AtomicInteger();
+    private volatile boolean hasUrgentArrival;
     private final AtomicInteger addingThreads = new AtomicInteger();
     private volatile @Nullable UrgentSockets urgent;
     private long napNanos;
@@ -33,6 +40,25 @@ final class Rounds extends SingleThreadIoEventLoop {
         dozeEndNanos = ticker().nanoTime() + nanos;
     }
 
+    /** From any thread, once a task has started this one. */
+    void hand(Runnable arrival, boolean isUrgent) {
+        if (isShuttingDown()) {
+            return;
+        }
+        arrivals.add(arrival);
+        arrivalCount.incrementAndGet();
+        if (isUrgent) {
+            hasUrgentArrival = true;
+            endNap();
+        }
+        wakeup(inEventLoop());
+    }
+
+    /** Whether there is work that may not wait for the end of a nap. */
+    boolean isInHurry() {
+        return super.hasTasks() || !writes.isEmpty() || hasUrgentArrival;
+    }
+
     /** Lets a channel end any doze, until the result is run. */
     Runnable wakeFor(Channel channel) {
         return Sockets.EPOLL ? urgent().add(channel) : () -> {};
@@ -42,7 +68,7 @@ final class Rounds extends SingleThreadIoEventLoop {
     protected int runIo() {
         long nowNanos = ticker().nanoTime();
         long nanos = Math.min(dozeEndNanos - nowNanos, napNanos);
-        if (nanos > 0 && Sockets.EPOLL && !hasTasks()) {
+        if (nanos > 0 && Sockets.EPOLL && !isInHurry()) {
             urgent().await(nowNanos + nanos);
         }
         int handled = super.runIo();
@@ -60,10 +86,7 @@ final class Rounds extends SingleThreadIoEventLoop {
         addingThreads.incrementAndGet();
         try {
             super.addTask(task);
-            UrgentSockets dozing = urgent;
-            if (dozing != null) {
-                dozing.wake();
-            }
+            endNap();
         } finally {
             addingThreads.decrementAndGet();
         }
@@ -80,12 +103,16 @@ final class Rounds extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || !writes.isEmpty();
+        return super.hasTasks() || !writes.isEmpty() || arrivalCount.get() > 0;
     }
 
     /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
     @Override
     protected boolean runAllTasks(long ignoredTimeoutNanos) {
+        hasUrgentArrival = false;
+        for (int left = arrivalCount.getAndSet(0); left > 0; left--) {
+            NettyLoop.runReporting(arrivals.remove());
+        }
         long nowNanos = ticker().nanoTime();
         for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
             timer.run();
@@ -102,6 +129,13 @@ final class Rounds extends SingleThreadIoEventLoop {
         write();
         afterRunningAllTasks();
         return true;
+    }
+
+    private void endNap() {
+        UrgentSockets dozing = urgent;
+        if (dozing != null) {
+            dozing.wake();
+        }
     }
 
     private UrgentSockets urgent() {

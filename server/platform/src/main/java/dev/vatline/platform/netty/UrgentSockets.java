@@ -26,7 +26,7 @@ final class UrgentSockets {
     private record Wait(long deadlineNanos, Rounds loop) implements IoHandlerContext {
         @Override
         public boolean canBlock() {
-            return !loop.hasTasks();
+            return !loop.isInHurry();
         }
 
         @Override
@@ -55,7 +55,7 @@ final class UrgentSockets {
         }
     }
 
-    /** Waits until one of them has bytes, the loop has a task, or its ticker shows this time. */
+    /** Waits until one of them has bytes, the loop is in a hurry, or its ticker shows this time. */
     void await(long deadlineNanos) {
         poller.run(new Wait(deadlineNanos, loop));
     }

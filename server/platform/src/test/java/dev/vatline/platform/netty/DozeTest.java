@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.vatline.platform.Connection;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -31,6 +34,44 @@ class DozeTest extends TwoNodes {
         assertThat(numberOf(urgentEnd.inbox().next())).isEqualTo(3);
         doze(0);
         assertThat(numberOf(ordinaryInbox.next())).isEqualTo(2);
+    }
+
+    @Test
+    void whatIsHandedOverWaitsForTheEndOfANapOrForSomethingUrgent() throws Exception {
+        assumeTrue(Sockets.EPOLL);
+        BlockingQueue<String> taken = new LinkedBlockingQueue<>();
+        doze(TimeUnit.HOURS.toNanos(1));
+        bobLoop.hand(() -> taken.add("call"), false);
+        assertThat(taken.poll(100, TimeUnit.MILLISECONDS)).isNull();
+
+        bobLoop.hand(() -> taken.add("entry"), true);
+        assertThat(taken.poll(20, TimeUnit.SECONDS)).isEqualTo("call");
+        assertThat(taken.poll(20, TimeUnit.SECONDS)).isEqualTo("entry");
+
+        doze(TimeUnit.MILLISECONDS.toNanos(50));
+        bobLoop.hand(() -> taken.add("late call"), false);
+        assertThat(taken.poll(20, TimeUnit.SECONDS)).isEqualTo("late call");
+    }
+
+    @Test
+    void aLoopThatDoesNotDozeWakesForEverythingThatIsHandedOver() throws Exception {
+        doze(0);
+        Semaphore taken = new Semaphore(0);
+        for (int packet = 0; packet < 500; packet++) {
+            bobLoop.hand(taken::release, false);
+            assertThat(taken.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void whatWasHandedOverIsTakenBeforeATimerCanSealWithoutIt() throws Exception {
+        BlockingQueue<String> done = new LinkedBlockingQueue<>();
+        bobLoop.execute(() -> {
+            bobLoop.schedule(0, () -> done.add("timer"));
+            bobLoop.hand(() -> done.add("call"), false);
+        });
+        assertThat(done.poll(20, TimeUnit.SECONDS)).isEqualTo("call");
+        assertThat(done.poll(20, TimeUnit.SECONDS)).isEqualTo("timer");
     }
 
     @Test
