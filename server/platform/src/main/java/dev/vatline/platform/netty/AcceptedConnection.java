@@ -42,17 +42,13 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
     public void admit() {
         reader.admit();
         leaveStrangers();
-        if (!hasEnded()) {
-            onLoop(this::deliver);
-        }
+        readOn();
     }
 
     @Override
     public void holdBack(boolean isHeld) {
         held = isHeld;
-        if (!hasEnded()) {
-            onLoop(this::deliver);
-        }
+        readOn();
     }
 
     @Override
