@@ -65,8 +65,7 @@ public final class NodeProcess implements AutoCloseable {
         Network network = new NettyNetwork(certificates.tls, injection(config), handshakes);
         int loopSets = config.separatesFollowers() ? Placement.SPREAD_REGIONS : 1;
         for (int number = 0; number < GroupLoops.count(loopSets, config.threads()); number++) {
-            String name = "vatline-loop-" + number;
-            loops.add(config.separatesFollowers() ? NettyLoop.startWithCourier(name) : NettyLoop.start(name));
+            loops.add(NettyLoop.start("vatline-loop-" + number));
         }
         // Any other cluster may be given three while this process runs.
         int leastReplicas = config.isDevelopment() ? 1 : 3;

@@ -60,12 +60,6 @@ public interface Connection {
     /** Has its packets read at once even while its loop {@linkplain Loop#doze dozes}. */
     default void markUrgent() {}
 
-    /**
-     * Lets another thread read and write it while its loop is busy. It must not be held back or moved again, and its listener may
-     * hear of whole packets and of the close, and of nothing else.
-     */
-    default void allowCourier() {}
-
     /** Whether the other side is in this process, and so cannot fall silent while this side runs. */
     default boolean isLocal() {
         return false;

@@ -42,13 +42,17 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
     public void admit() {
         reader.admit();
         leaveStrangers();
-        readOn();
+        if (!hasEnded()) {
+            onLoop(this::deliver);
+        }
     }
 
     @Override
     public void holdBack(boolean isHeld) {
         held = isHeld;
-        readOn();
+        if (!hasEnded()) {
+            onLoop(this::deliver);
+        }
     }
 
     @Override

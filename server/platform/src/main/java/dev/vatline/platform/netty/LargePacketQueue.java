@@ -61,7 +61,7 @@ final class LargePacketQueue {
     private void retry() {
         isRetryDue = false;
         for (NettyConnection connection : List.copyOf(reading.keySet())) {
-            if (loop.steadyNanos() - connection.readNanos > STALL_NANOS && !connection.isHeld()) {
+            if (loop.steadyNanos() - connection.readNanos > STALL_NANOS && !connection.held) {
                 connection.abort("it stopped in the middle of a large packet, and others are waiting");
             }
         }

@@ -54,13 +54,6 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private volatile boolean closing;
     private volatile boolean ended;
 
-    /** Present while {@link #loop} is a courier's, and the listener's is another. */
-    private volatile @Nullable Carriage carriage;
-
-    /** Whether the listener wants no more packets, even of those that a courier has read. */
-    private volatile boolean unheard;
-
-    private volatile boolean allowsCourier;
     private volatile boolean urgent;
     private @Nullable Runnable stopWaking;
     private @Nullable Channel channel;
@@ -107,21 +100,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     }
 
     @Override
-    public final void allowCourier() {
-        allowsCourier = true;
-    }
-
-    final boolean isCarried() {
-        return carriage != null;
-    }
-
-    final boolean isUrgent() {
-        return urgent;
-    }
-
-    @Override
     public final boolean mayBeUnreachable() {
-        if (channel == null || (!isCarried() && (!loop.isCurrentThread() || suspended))) {
+        if (!loop.isCurrentThread() || suspended || channel == null) {
             // It is still being made, and that has deadlines of its own.
             return false;
         }
@@ -136,7 +116,6 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     @Override
     public final void close() {
-        unheard = true;
         if (!closing) {
             closing = true;
             requestWrite();
@@ -218,8 +197,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private void leave(Channel moving, NettyLoop next, Supplier<Listener> newListener) {
         moving.eventLoop().execute(() -> {
             loop = next;
-            // It follows both the tasks that wait there, and the packets that a courier has handed over.
-            next.execute(() -> next.hand(() -> arrive(moving, newListener), true));
+            next.execute(() -> arrive(moving, newListener));
         });
     }
 
@@ -247,7 +225,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
         delivering = true;
         try {
-            while (!suspended && !isHeld() && !closing && listener != null) {
+            while (!suspended && !held && !closing && listener != null) {
                 byte[] packet = isWaitingForIntake() ? null : reader.next();
                 if (packet == null) {
                     break;
@@ -255,9 +233,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
                 leaveIntake();
                 listener.received(this, packet);
             }
-        } catch (RuntimeException | Error failure) {
-            abort(Reasons.of(failure));
-            reportIfBug(failure);
+        } catch (TooLongFrameException | MalformedException refused) {
+            abort(Reasons.of(refused));
+        } catch (RuntimeException | Error bug) {
+            abort(Reasons.of(bug));
+            NettyLoop.report(bug);
         } finally {
             delivering = false;
         }
@@ -271,65 +251,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         if (inactive) {
             end();
         } else {
-            pauseReading(!closing && (isHeld() || waitsForIntake || reader.needsAdmission()));
-            changeHandsIfDue();
-        }
-    }
-
-    /** On the listener's loop, for a packet that a courier has read. */
-    final void tellCarried(Listener hearer, byte[] packet) {
-        try {
-            if (!unheard) {
-                hearer.received(this, packet);
-            }
-        } catch (RuntimeException | Error failure) {
-            unheard = true;
-            onLoop(() -> abort(Reasons.of(failure)));
-            reportIfBug(failure);
-        }
-    }
-
-    /** From any thread, once it may no longer be held. */
-    final void readOn() {
-        if (!ended) {
-            onLoop(this::deliver);
-        }
-    }
-
-    final boolean isHeld() {
-        Carriage carried = carriage;
-        return held || (carried != null && carried.isFull());
-    }
-
-    private static void reportIfBug(Throwable failure) {
-        if (!(failure instanceof TooLongFrameException || failure instanceof MalformedException)) {
-            NettyLoop.report(failure);
-        }
-    }
-
-    /** Goes to its loop's courier or comes back. A move stops reading until all is written, so it starts only if all is. */
-    private void changeHandsIfDue() {
-        Listener present = listener;
-        if (!allowsCourier
-                || closing
-                || suspended
-                || delivering
-                || writingBytes > 0
-                || intake != null
-                || present == null) {
-            return;
-        }
-        Carriage carried = carriage;
-        Courier courier = loop.courier;
-        if (carried != null && !carried.courier.isNeeded()) {
-            move(carried.owner, () -> {
-                carriage = null;
-                return carried.listener;
-            });
-        } else if (courier != null && courier.isNeeded()) {
-            Carriage next = new Carriage(this, loop, courier, present);
-            carriage = next;
-            move(courier.thread, () -> next);
+            pauseReading(!closing && (held || waitsForIntake || reader.needsAdmission()));
         }
     }
 
@@ -402,13 +324,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     private void requestWrite() {
         if (!writeDue.get() && writeDue.compareAndSet(false, true)) {
-            Carriage carried = carriage;
-            if (carried != null && carried.owner.isCurrentThread()) {
-                // The courier would otherwise write each packet of a round by itself.
-                carried.owner.atEndOfRound(() -> loop.atEndOfRound(write));
-            } else {
-                loop.atEndOfRound(write);
-            }
+            loop.atEndOfRound(write);
         }
     }
 
@@ -432,7 +348,6 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         if (last && writer.backlogBytes() == 0) {
             abort("closed by this side");
         }
-        changeHandsIfDue();
     }
 
     /** A commit must not wait longer for a lost packet. */

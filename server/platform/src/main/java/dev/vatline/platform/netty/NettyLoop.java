@@ -14,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,26 +40,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final SyncTimeEstimate brevity = new SyncTimeEstimate(System::nanoTime);
     private final Rounds rounds;
 
-    final @Nullable Courier courier;
-
-    NettyLoop(String threadName, Function<NettyLoop, @Nullable Courier> couriers) {
-        rounds = new Rounds(body -> {
-            Thread thread = new FastThreadLocalThread(body, threadName);
-            thread.setDaemon(true);
-            return thread;
-        });
-        courier = couriers.apply(this);
+    private NettyLoop(Rounds rounds) {
+        this.rounds = rounds;
     }
 
     /** The thread is a daemon. */
     public static NettyLoop start(String threadName) {
-        return new NettyLoop(threadName, _ -> null);
-    }
-
-    /** For a machine with a core to spare. The {@link Courier}'s thread starts when it is first needed. */
-    public static NettyLoop startWithCourier(String threadName) {
-        return new NettyLoop(
-                threadName, loop -> new Courier(start("vatline-courier"), loop::steadyNanos, loop::busyNanos));
+        return new NettyLoop(new Rounds(body -> {
+            Thread thread = new FastThreadLocalThread(body, threadName);
+            thread.setDaemon(true);
+            return thread;
+        }));
     }
 
     /** A task that is given to a closed loop is dropped. */
@@ -126,9 +116,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void doze(long nanos, long napNanos) {
         rounds.doze(nanos, napNanos);
-        if (courier != null) {
-            courier.review();
-        }
     }
 
     @Override
@@ -171,9 +158,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
         Future<?> ended = rounds.shutdownGracefully(0, 2, TimeUnit.SECONDS);
         if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
             ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
-        }
-        if (courier != null) {
-            courier.thread.close();
         }
     }
 
