@@ -50,6 +50,9 @@ final class MembershipChanger {
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** After a restart of all, the nodes are cleared to serve within this of each other. The first must not be given every lead. */
+    private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     /** By now a node has forgotten the stalls that taking over caused it. */
     private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -67,6 +70,9 @@ final class MembershipChanger {
     private boolean hasAskedSuccessor;
     private long handOverNanos;
 
+    /** When this leader last could serve, or no follower could. */
+    private long unrivalledNanos;
+
     MembershipChanger(
             int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader, Leading leading) {
         this.self = self;
@@ -78,6 +84,7 @@ final class MembershipChanger {
         this.leading = leading;
         this.peers = source.peers();
         this.beganNanos = scope.nowNanos();
+        this.unrivalledNanos = beganNanos;
         this.beganSteady = desired.fitness() == Fitness.STEADY;
         this.handOverNanos = scope.nowNanos() - RETRY_NANOS;
     }
@@ -100,6 +107,9 @@ final class MembershipChanger {
 
     /** Takes the next step, if there is one and the last has ended. */
     void step() {
+        if (desired.mayServe() || possibleLeaders().noneMatch(MembershipChanger::isFit)) {
+            unrivalledNanos = scope.nowNanos();
+        }
         // A change that has not committed may be waiting for this very disk.
         if (successor != null || !(leader.mayChangeMembers() || isDiskStalled())) {
             return;
@@ -117,7 +127,7 @@ final class MembershipChanger {
             change(leader::separateVotes);
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
-        } else if (!desired.mayServe() && possibleLeaders().anyMatch(MembershipChanger::isFit)) {
+        } else if (scope.nowNanos() - unrivalledNanos >= CLEARANCE_NANOS) {
             handOver(possibleLeaders().filter(MembershipChanger::isFit).min(fittestFirst()));
         } else if (isMapCurrent()) {
             // A successor would count a voter's silence from the start again.
