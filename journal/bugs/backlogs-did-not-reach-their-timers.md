@@ -32,12 +32,26 @@ The table has at most 16,384 objects. Notices are an optional part of a packet f
 
 With the main job's mix and one kernel at half speed, the backlog stayed between 1,300 and 4,000 for 160 s. When the kernel became quick again, the desks caught up within 10 s, and the rate was then steady.
 
+## The benchmark
+
+In `bench overload crowd agents`, a thousand payers offer twice the capacity through agents. Three nodes shared three cores of a busy machine, and each row is one run.
+
+| | Lasted | Mean rate, of the best | Largest backlog | Usual times after | The neighbour's p50 and p99, ms |
+|---|---|---|---|---|---|
+| 0.6.0 | 80 s | 83%, and falling | 363,761, and growing | 76 s | 43,258 and 79,499 |
+| This | 300 s | 88%, with no trend | 8,418 | 1.3 s | 11 and 79 |
+
+The aim of 90% was missed. The best rate there is that of a burst, 4,510 a second, and the rate under overload was between 3,520 and 4,358.
+An earlier run that offered only 1.4 times the capacity kept 90%, but its neighbour's p99 was 4,485 ms. The cause of that was not found.
+The benchmark first asked the accounts for their counts. Half answered in 44 ms and a few only after 10 to 35 s, probably because each vat has an equal share however long its inbox is.
+
 ## Costs that grew with a backlog
 
 The whole fall in rate was not reproduced, since the simulator's turns take a fixed time. Counting rows showed two of its parts.
 
 - **`Gate.stuck`** began its list again whenever an old line had moved, and read 256 frames for each packet, ten times a second on each link. It now waits until such a line has stood still for two seconds. That replaced a rule for a kernel's own line.
-- **`TimerLines`** searched the rows once or twice for each timer. A vat's timers go into its line once it awaits over 512 answers, as it does behind any backlog. A line now keeps its first 16 timers in memory.
+  Letting 600 parked frames pass one by one read 138,286 rows, and now reads under 3,000.
+- **`TimerLines`** searched the rows once or twice for each timer. A vat's timers go into its line once it awaits over 512 answers, as it does behind any backlog. A line now keeps its first 16 timers in memory. A thousand timers read 2,000 rows, and now read under 100.
 - **Held turns** were 9% of the profile. The main job has no large values, so these were probably turns that waited for the time to be confirmed. That was not examined further.
 
 ## Two waits on a link
@@ -50,6 +64,7 @@ The whole fall in rate was not reproduced, since the simulator's turns take a fi
 ## What is left
 
 - Clients have no timers, so light clients are still slowed only to 64 KiB a second each. So is a step that sends over 16 KiB past its window, since a slowed object must hold up no other's timers.
+  `LightSendersTest.theExcessStaysWithLightClients` is expected to fail.
 - The bound is a few turns' calls for each sender. It fails if one turn a minute from each is more than the kernel takes.
 
 **Tests.** `LightSendersTest`, `LongWaitsTest`, `SlowObjectsTest`, `LongInboxesTest`, `SendQueueTest`, `StuckFramesTest` and `TimerLinesTest`.

@@ -140,10 +140,13 @@ class StuckFramesTest {
             play.tell(play.argument(1), "deposit", play.argument(0));
         });
         script.on("deposit", play -> play.tell(play.argument(0), "in"));
+        long[] accounts = LongStream.range(0, calls)
+                .map(_ -> client.ask(bank, "child").references()[0])
+                .toArray();
         script.settle();
         List<byte[]> late = script.rig.network.capture(2, 1);
-        for (int call = 0; call < calls; call++) {
-            client.tell(absent, "introduce", bank, trader);
+        for (long account : accounts) {
+            client.tell(absent, "introduce", account, trader);
             script.rig.clock.runFor(1);
         }
         script.rig.clock.runFor(5_000);

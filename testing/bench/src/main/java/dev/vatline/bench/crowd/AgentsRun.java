@@ -23,7 +23,9 @@ final class AgentsRun {
     /** The rate and the backlog are taken over this many parts of the run. */
     private static final int PARTS = 20;
 
-    private static final int BURST_PAYMENTS = 10;
+    /** With fewer, the compiler is still busy, and the capacity seems a third smaller than it is. */
+    private static final int BURST_PAYMENTS = 40;
+
     private static final int BURSTS = 5;
     private static final int CALM_PROBES = 20;
     private static final Duration PROBE_GAP = Duration.ofMillis(100);

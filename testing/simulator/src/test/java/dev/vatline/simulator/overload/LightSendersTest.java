@@ -7,8 +7,11 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A crowd offers a kernel more than it can take, and each payer sends too little for its own window to slow it. */
 @Tag("long")
@@ -126,6 +129,24 @@ class LightSendersTest {
         crowd.world.leaderOf(2).crash();
 
         assertAllPaid(crowd, payments, Duration.ofSeconds(15));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a client is slowed only to 64 KiB a second", withExceptions = AssertionError.class)
+    void theExcessStaysWithLightClients() {
+        Crowd crowd = new Crowd(World.plan().replicas(1), 0);
+        List<Sink> accounts = IntStream.range(0, 20)
+                .mapToObj(i -> crowd.world.client("east").lookup("account/" + i, Sink.class))
+                .toList();
+
+        for (int payment = 1; payment <= SURGE.toSeconds() * 100; payment++) {
+            for (Sink account : accounts) {
+                var _ = account.take(payment, new byte[0]);
+            }
+            crowd.world.run(Duration.ofMillis(10));
+        }
+
+        assertThat(crowd.world.census().heldFrames()).isLessThan(MOST_FRAMES);
     }
 
     private static void assertBoundedAtFullRate(Crowd crowd) {
