@@ -28,6 +28,7 @@ final class AgentsRun {
 
     private static final int BURSTS = 5;
     private static final int CALM_PROBES = 20;
+    private static final int CALM_BACKLOG = 1_000;
     private static final Duration PROBE_GAP = Duration.ofMillis(100);
 
     private final Client client;
@@ -76,7 +77,7 @@ final class AgentsRun {
             progress.accept("%.0f calls a second, and %d wait".formatted(rates.getLast(), backlogs.getLast()));
         }
         progress.accept("recovering");
-        while (probeMillis() > 2 * calmMillis || backlog.getAsLong() > lines.size()) {
+        while (probeMillis() > 2 * calmMillis || backlog.getAsLong() > CALM_BACKLOG) {
             OpenLoop.sleepUntil(System.nanoTime() + PROBE_GAP.toNanos());
         }
         double meanRate = rates.stream().mapToDouble(rate -> rate).sum() / PARTS;
