@@ -29,7 +29,7 @@ A warm node that already led a kernel then worked off that backlog in 5 s. Other
 
 **Fix.** A kernel is behind while its loop never rests. Its machine is starved if, in two such seconds, the loop's thread had a processor for at most three quarters of the time. That sees stolen time, rivals and signals alike, and costs nothing.
 It does not count while the node fills its own cores, and takes four seconds more while the node compiles its code. A node offers to take over only while it leads a kernel that is neither behind nor starved.
-The starved machine stays slow for a minute, and the successor keeps the lead unless it is starved too.
+The starved machine stays slow for five minutes, and the successor keeps the lead unless it is starved too.
 Only the moment of a handover changes. The handover itself is the one that a stopping node makes.
 
 | Other option | Why not |
@@ -40,7 +40,10 @@ Only the moment of a handover changes. The handover itself is the one that a sto
 | Linux's counts of stolen time and of waits for a core | They miss a stopped process, and a simulator has none. |
 | No longer wait while the node compiles its code | With the spinning thread, three cold nodes on four cores moved leads in two runs of three, with no fault. |
 
-**Cost.** A lead that must go goes about 1.5 s later than before, and stays away for at least a minute. A loop that waits for its own reads of the disk looks starved too. None of this has run on separate machines yet.
+**Cost.** A lead that must go goes about 1.5 s later than before, and stays away for at least five minutes. A loop that waits for its own reads of the disk looks starved too.
+
+**A minute away was too short.** On 30 rough machines the successors were well chosen. But leads came back after their minute to machines that were still slow, and cold by then, and each return put a kernel 3 to 6 s behind. One such return was the whole tail of its run.
+Leading from another region costs a hop at most 80 ms. So the time is now the five minutes for which the balancer rests a slow machine.
 
 **Test.** `StarvedLeaderTest` has stalls of 2 ms in 5, rivals, and a successor that stalls. All three fail with the first version, and 0.6.0 has no handover at all. It also has a successor that is starved in turn, and a cluster in which every machine has rivals.
-Its first test now expects the lead back after a minute. The stalls of `StarvedRunsTest` rose from 24 to 30% to 28 to 32%, to stay over the new limit, and it no longer counts a handover that the balancer ordered. It puts faults around the handover.
+Its first test now expects the lead back after five minutes. The stalls of `StarvedRunsTest` rose from 24 to 30% to 28 to 32%, to stay over the new limit, and it no longer counts a handover that the balancer ordered. It puts faults around the handover.

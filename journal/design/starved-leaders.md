@@ -14,7 +14,7 @@ A kernel is **behind** while its loop is busy for over 98% of each second. The b
 | Its machine is slow. While a kernel is behind, it is enough that its loop has had no processor for a quarter of two seconds. | A kernel that is too busy for a healthy machine would be behind anywhere. Stalls that the node's own load causes do not count, so an overloaded cluster moves nothing. |
 | The successor's machine is steady, the loop that it has there is under 40% busy, and its node leads a kernel, none of which has been behind or starved for 5 s. | Two kernels on one loop would both fall behind. A node that leads nothing is cold, and has not shown that it can. |
 
-The lead comes back after a minute, and no sooner than 10 s after timers last lost 15%. That minute doubles, up to 320 s, if the kernel falls behind again within a minute.
+The lead comes back after five minutes, and no sooner than 10 s after timers last lost 15%. That time doubles, up to 32 times, if the kernel falls behind again within five minutes.
 A successor that is itself starved and behind passes the lead to the third region, or else back. Otherwise it keeps the lead through its own stalls.
 The first version [missed two kinds of starvation](../bugs/starved-leaders-that-timers-missed.md).
 

@@ -38,10 +38,10 @@ final class StallWatch {
     /** A verdict stands this long. A node that is slow only while it leads would go back and forth, so it doubles for that one. */
     private static final long FIRST_HOLD_MILLIS = 10_000;
 
-    private static final long LAST_HOLD_MILLIS = 320_000;
+    private static final int MOST_DOUBLED = 32;
 
-    /** The first hold for a starved machine, and its time for a relapse. Idle, it may look well, and a wrong return costs seconds. */
-    private static final long STARVED_HOLD_MILLIS = 60_000;
+    /** The first hold for a starved machine is the balancer's rest. Idle, it may look well, and a wrong return costs seconds. */
+    private static final long STARVED_HOLD_MILLIS = 300_000;
 
     private final Loop loop;
     private final Backlogs backlogs;
@@ -132,15 +132,16 @@ final class StallWatch {
     private final class Hold {
         private final long firstMillis;
         private long millis;
-        private long untilMillis = loop.steadyMillis() - LAST_HOLD_MILLIS;
+        private long untilMillis;
 
         Hold(long firstMillis) {
             this.firstMillis = firstMillis;
+            untilMillis = loop.steadyMillis() - firstMillis;
         }
 
         void begin() {
             boolean isRelapse = loop.steadyMillis() - untilMillis < firstMillis;
-            millis = isRelapse ? Math.min(2 * millis, LAST_HOLD_MILLIS) : firstMillis;
+            millis = isRelapse ? Math.min(2 * millis, MOST_DOUBLED * firstMillis) : firstMillis;
         }
 
         void renew(long leastMillis) {

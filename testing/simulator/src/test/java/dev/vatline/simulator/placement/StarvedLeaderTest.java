@@ -86,8 +86,11 @@ class StarvedLeaderTest {
 
         load.starved.clear();
         load.percents[STARVED] = 0;
-        load.run(25);
-        assertThat(load.terms()).as("it is tried again only after a minute").containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
+        load.world.run(ofSeconds(260));
+        load.run(5);
+        assertThat(load.terms())
+                .as("it is tried again only after five minutes")
+                .containsExactly(1L, 1L, 1L, 2L, 1L, 1L);
         load.percents[STARVED] = 68;
         for (int second = 0; second < 15 && starved.drivers().isEmpty(); second++) {
             load.run(1);
