@@ -58,7 +58,7 @@ Every packet also needs one more thread to be on a core, which a starved machine
 
 This is the third time that a thread for sockets has failed, after [two cores](relieving-the-loop.md#why-a-thread-for-sockets-failed) and [one dense machine](loops-for-followers.md#what-was-tried).
 A courier that napped too had the same times as one that did not (251 and 246 for the leader, 542 and 539 in all, on the crowded cores). With connections changing hands five times a second,
-one run of `vatline chaos --spread` had 56,397 calls, 8 faults and no violation. The code and its tests are in the commit "Try a second thread for a busy leader's connections".
+one run of `vatline chaos --spread` had 56,397 calls, 8 faults and no violation. The code and its tests are in `d480d34a4`.
 
 ## Not built
 

@@ -57,9 +57,12 @@ class DozeTest extends TwoNodes {
     void aLoopThatDoesNotDozeWakesForEverythingThatIsHandedOver() throws Exception {
         doze(0);
         Semaphore taken = new Semaphore(0);
+        // An idle loop also wakes once a second by itself, so all packets share one deadline.
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
         for (int packet = 0; packet < 500; packet++) {
             bobLoop.hand(taken::release, false);
-            assertThat(taken.tryAcquire(20, TimeUnit.SECONDS)).isTrue();
+            assertThat(taken.tryAcquire(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+                    .isTrue();
         }
     }
 
