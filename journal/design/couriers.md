@@ -52,6 +52,7 @@ and over half from some. Times are milliseconds a second, and are means over the
 | Whole naps and a courier | 584 | 92 | 1,039 | 1,769 | 338, 319, 308, 366 |
 
 So whole naps take 5% off the leader's thread and 3% off a node's working threads. No change in a chain's time is shown. On nine nodes that crowded six cores they changed nothing (293 and 294), probably because such loops are seldom idle.
+Kernels of one node also hand each other packets. In three alternate runs of `bench calls --kernels 3` on a busy machine, a call took 26.6, 22.1 and 18.8 µs of processor time before, and 23.3, 21.5 and 18.9 after.
 
 The courier added 8% to a machine and took nothing more off the leader. Batches [stretch only until the loop has slack](stretched-batches.md), so a loop that is relieved probably seals more often. Commits were not counted by setting.
 Every packet also needs one more thread to be on a core, which a starved machine does not give. The trial moved all connections twice in 18 s, and that may have cost the third row something.
