@@ -43,6 +43,31 @@ A node keeps its slowest answer of up to 250 ms, and halves that figure after ev
 
 **Cost.** Where neighbours stall, a client's call to a busy kernel waits for their answer, for up to 250 ms, and no longer goes in after 50.
 
-**What is left.** The first stall after a calm minute still spreads doubt once, and so does any answer that takes over 250 ms. So do all the clients of a kernel that reads the time under 300 times a second, which is [every kernel of 600](../measurements/wide-load.md).
-
 **Test.** `BusyClocksTest` stalls a busy kernel's witnesses four times, and demands that only the first stall holds a turn. It fails with the old rule. No test was changed.
+
+## On real nodes
+
+4f8611b4d and dc00fb80b ran in turn on one quiet machine with 32 cores, three times each. A script stopped each node by a signal for 10 to 70 ms, on average half a second after its last stop.
+
+```sh
+./vatline bench chain --load peak --warm-up 30 --seconds 15 --node-option=-XX:ActiveProcessorCount=2 \
+  --nodes 15 --scale 20 --vats-per-node 1000 --node-option=-Xmx3g --spread --keyed
+```
+
+| `far` chains | Before | After |
+|---|---|---|
+| Cores for each node | 0.87, 0.84, 0.79 | **0.73, 0.71, 0.72** |
+| Packets for a call | 0.34, 0.36, 0.34 | **0.20, 0.21, 0.19** |
+| Bytes sent for a call | 659, 676, 640 | 595, 591, 564 |
+| p50, ms | 876, 855, 822 | 808, 790, 804 |
+| p99, ms | 1,260, 1,149, 1,094 | 1,065, 979, 1,065 |
+| Seconds that the run waited for the host's processors | 27, 57, 1 | 23, 5, 4 |
+
+The host disturbed the old build more. The last pair was quiet, and there the gain is 9% of the processor time. Calm nodes were not timed, since the simulated ones hold no turn either way.
+
+On 30 separate machines, a later build with this change spent 1.4% of the kernels' work on finishing held turns, over 22 profiles. The middle one had 0.7%, and two had 7%, for a reason that was not found.
+That run had other changes too, so its chains' times show nothing about this one.
+
+## What is left
+
+The first stall after a calm minute still spreads doubt once, and so does any answer that takes over 250 ms. So do all the clients of a kernel that reads the time under 300 times a second, which is [every kernel of 600](../measurements/wide-load.md).
