@@ -54,7 +54,7 @@ The second and third rules, and most of the first, only delay a packet or leave 
 
 The second rule costs a hop its sync, about 2 ms. Its gain is in `StalledSenderTest`: a neighbour answers within 400 ms, where it waited for the election. Head starts still pay, and stay.
 
-The third rule was tried with smaller limits, so that smaller clusters would show it. In the benchmark a chain's hop within a region always goes to the next kernel, which flatters it. So it was also run with those links drawn at random.
+The third rule was tried with smaller limits, so that smaller clusters would show it. A lost machine was not timed with the limit of 32. In the benchmark a chain's hop within a region always goes to the next kernel, which flatters it. So it was also run with those links drawn at random.
 
 | | No limit | With one |
 |---|---|---|
@@ -67,6 +67,21 @@ So a large region whose chains wander everywhere keeps under half of its gain. W
 
 On real processes, with 15 dense nodes on one quiet machine, three alternate runs of `near` had 294 and 501, 267 and 321, 279 and 330 before, and 282 and 368, 307 and 373, 272 and 344 after.
 Packets fell from 0.38 a call to 0.29, and processor time did not change. Setting up and draining took 10 s longer, probably since their single calls now wait.
+
+On 30 four-core machines, of which a tenth lost half their time, single runs had 1,001 and 3,924 for `far`, against 892 and 2,181 with no running ahead on a nearby commit. `near` had 932 and 8,527.
+There, a hop within a region took 4 to 25 ms between the quickest pairs of machines, and 40 to 115 between many others. Leads changed often, and no kernel started over. An earlier cluster had given `far` 1,253 against 839, and `near` 714, without these rules.
+**So running ahead has not earned the default on rough machines.**
+
+## Do the runs notice?
+
+One run in eight of `vatline sim ahead` now has five kernels in a region and enough calls to make them busy. With every rule, 12,000 runs from seed 86100001 had no violation, and 45% had a void. That is short of the 100,000 that such a change should have.
+
+| Changed | Result |
+|---|---|
+| A packet that takes others along goes as final, with them | 11 of 40 busy runs fail. |
+| Only those that it takes along go as final | None of 40, probably since the early packet behind them gives the receiver the same need. |
+| Nothing is taken along | `BusyRegionTest` fails: a chain takes 636 ms, where it must take under 240. |
+| Each of the three rules is removed | `BusyRegionTest`, `StalledSenderTest` and `ManyCausesTest` fail, in that order. |
 
 ## Not built
 
