@@ -21,7 +21,7 @@ Each run has 1,000 chains, of which 97% or more could be followed. In four of th
 | `far` | 652, 720; 685, 800 | 666, 821; 695, 804 |
 | `near` | 314, 571 | 294, 616 |
 
-The slowest chains of both builds waited for the same two things, [slow syncs](#slow-syncs) and a kernel that was behind. Both come a few times in a run, by chance.
+The slowest chains of both builds waited for the same two things, [slow syncs](#slow-syncs) and [a kernel that was behind](../design/short-backlogs.md). Both come a few times in a run, by chance.
 Of the suspects, only one shows: an answer now takes 3 to 4 ms from its commit to its client, where it took 1, since it waits for its leader's disk. Shorter head starts took 36 ms off `near`'s packets.
 
 ## The timeline
@@ -63,8 +63,30 @@ A log that goes quiet gives them up, as before. Once under an eighth of the disk
 | Two spare segments | 21 | 18 |
 | Eight, which is the most that the rule gives | 12 | 1 |
 
+Fifteen dense nodes then ran with two spares and with eight, [in turn](../design/short-backlogs.md#measured). Each run had 25 to 36 checkpoints.
+
+| Three runs each | Syncs of over 12 ms | One sync in a thousand, ms | The worst |
+|---|---|---|---|
+| Two | 1,395, 647, 1,195 | 42, 24, 41 | 76, 36, 81 |
+| Eight | 773, 163, 232 | 25, 15, 16 | 40, 39, 38 |
+
+**Most of the slow syncs that are left also follow a checkpoint,** but within 40 ms, and so not by the log's tick. RocksDB's compaction, or its deleting of tables, is the likely cause. That was not traced.
+
 | Option | Verdict |
 |---|---|
 | Delete one segment at a time, or cut each down in steps | Not built. The blocks would still be given back and taken again, and each new segment be filled with zeros. |
 | Always keep eight | A log with few rows has a checkpoint every 40 MiB, and would keep 128 MiB for good after a follower's absence. |
 | **Keep what one checkpoint frees** | Chosen. `LogGrowthTest` holds that a busy log deletes nothing. |
+
+## What stands in the way
+
+The aims for p99 are 650 ms for `far` and 320 for `near`. **Both are missed,** and `far`'s median is already past its aim.
+
+A packet that arrives does leave with the next seal: peers' gaps cost a typical chain 0 to 3 ms. The largest wait is half a batch at each hop, and [shorter batches](missed-safe-aims.md#where-a-dense-near-chains-time-goes) cost processor time.
+Chains are half of all calls, so a seal for chains alone would be needed as often as any other. These were weighed by the timeline, and not built.
+
+| Idea | The most that it could gain |
+|---|---|
+| Write early packets before the seal encodes its rows | About 8 ms of `near`, for a seal in two parts |
+| A follower passes packets on before it has synced, as early ones | About 25 ms of `far`. A lost leader would then make other regions start over too. |
+| All kernels seal at the same moments | Nothing. A hop between neighbours would take a whole batch, where it takes half of one and 2.5 ms. |
