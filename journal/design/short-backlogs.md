@@ -1,4 +1,6 @@
-# A short backlog falls on all vats
+# Spreading a short backlog over all vats
+
+**This was built and [not kept](#why-it-was-not-kept).** It is the commit "Try spreading a short backlog over all of a kernel's vats", with its test.
 
 **The problem.** Several times a minute, some dense kernel is behind for up to 1.3 s. It then runs about 7% fewer turns than usual, so in the order of their arrival the last calls would wait for about 90 ms.
 But [timelines](../measurements/a-chains-waits.md) showed waits of 380 to 720 ms for one turn, and those were the whole tail of `near`.
@@ -25,12 +27,12 @@ Links' queues have no such rule.
 | A larger let-off for popular vats | Not built. The backlog would only move to the next most popular. |
 | The order of arrival while the backlog is short | Not built. A bystander would wait behind every crowd. |
 | Shares in proportion to each vat's usual rate | Not built. It needs a rate for each flow, and a hog that once kept up would keep its share. |
-| Overdue at one or three times the usual wait | The same within 20% in the model. |
-| **Overdue at twice** | Chosen |
+| Overdue at one or three times the usual wait | The same within about 20% in the model. |
+| **Overdue at twice** | Built |
 
 ## Measured
 
-In `ShortBacklogTest`, a kernel falls a twentieth short for a second. The popular vat's longest wait fell from 373 to 382 ms to 75 to 82. **The others pay for it:** theirs rose from 2 ms to 103 to 111.
+In that commit's test, a kernel falls a twentieth short for a second. The popular vat's longest wait fell from 373 to 382 ms to 75 to 82. **The others pay for it:** theirs rose from 2 ms to 103 to 111.
 
 These are six dense runs of 1,000 chains, in turn. The new build also had [more spare segments](../measurements/a-chains-waits.md#slow-syncs), which change no wait for a turn. The host slowed the last three runs, in which a node took 0.86 to 0.90 cores.
 
@@ -43,8 +45,8 @@ These are six dense runs of 1,000 chains, in turn. The new build also had [more 
 | `far` | No | 696 | 251 | 774, 958 |
 | `far` | Yes | 585 | 72 | 761, 886 |
 
-So the longest wait was a third to a half of the longest spell, and is now a sixth or less. Earlier spells of 1,085 and 1,271 ms had made waits of 716 and 556.
-**No gain in `near`'s p99 is shown.** Its run with the rule had 66 spells where the other had 9, and when many kernels are behind at once, a chain now waits a little at each. Processor time was not compared on a quiet host.
+So the longest wait was a third to a half of the longest spell, and a sixth or less with the rule. Earlier spells of 1,085 and 1,271 ms had made waits of 716 and 556.
+**No gain in `near`'s p99 is shown.** Its run with the rule had 66 spells where the other had 9, and when many kernels are behind at once, a chain then waits a little at each. Processor time was not compared on a quiet host.
 
 These ran in turn on five cores of a busy machine, as `bench overload hog KIND --seconds 5`. In the pairs with a †, the build without the rule also had a few later changes.
 
@@ -59,7 +61,12 @@ These ran in turn on five cores of a busy machine, as `bench overload hog KIND -
 | `directory`, `promises`, `crowd`† | 137, 542, 396 | 151, 224, 288 |
 | The neighbour of `crowd account` | 401 | 311 |
 
-Bystanders are level within the noise. The worst timer may be 40 ms later. The other eight hogs were not run.
+Bystanders are level within the noise. The worst timer may be 40 ms later. In two † pairs it took 919 and 1,032 ms against 200, which did not recur between like builds. The other eight hogs were not run.
+
+## Why it was not kept
+
+With it, `BusyClusterTest.theBacklogOfACutIsWorkedOffInRegionsOfTwoNodes` fails: 18 s after a cut, one kernel still had 127 steps waiting, where the limit is 100. Why was not traced.
+So it may slow the recovery from a long backlog, and it has shown no gain in a chain's p99 by itself. Another attempt should explain that failure first, and time `near` on a quiet host.
 
 ## Why a kernel falls behind
 

@@ -63,7 +63,7 @@ A log that goes quiet gives them up, as before. Once under an eighth of the disk
 | Two spare segments | 21 | 18 |
 | Eight, which is the most that the rule gives | 12 | 1 |
 
-Fifteen dense nodes then ran with two spares and with eight, [in turn](../design/short-backlogs.md#measured). Each run had 25 to 36 checkpoints.
+Fifteen dense nodes then ran with two spares and with eight, [in turn](../design/short-backlogs.md#measured). The second build also had that page's rule, which touches no disk. Each run had 25 to 36 checkpoints.
 
 | Three runs each | Syncs of over 12 ms | One sync in a thousand, ms | The worst |
 |---|---|---|---|
@@ -82,7 +82,7 @@ Fifteen dense nodes then ran with two spares and with eight, [in turn](../design
 
 The aims for p99 are 650 ms for `far` and 320 for `near`. **Both are missed,** and `far`'s median is already past its aim.
 
-A packet that arrives does leave with the next seal: peers' gaps cost a typical chain 0 to 3 ms. The largest wait is half a batch at each hop, and [shorter batches](missed-safe-aims.md#where-a-dense-near-chains-time-goes) cost processor time.
+A packet that arrives does leave with the next seal: on a quiet host, peers' gaps cost a typical chain 0 to 3 ms. The largest wait is half a batch at each hop, and [shorter batches](missed-safe-aims.md#where-a-dense-near-chains-time-goes) cost processor time.
 Chains are half of all calls, so a seal for chains alone would be needed as often as any other. These were weighed by the timeline, and not built.
 
 | Idea | The most that it could gain |

@@ -47,7 +47,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
     private static final int AVERAGED_PIECES = 4;
 
     /** One flow's account. Charges are points on one scale, on which {@link #level} only rises. */
-    public static class Flow extends Overdue.Place {
+    public static class Flow {
         public final long id;
         private long charged;
         private long expected;
@@ -85,9 +85,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
     private final Map<Long, F> flows = new HashMap<>();
     private final Queue<F> light = new PriorityQueue<>(ORDER);
     private final Queue<F> heavy = new PriorityQueue<>(ORDER);
-    private final Overdue overdue = new Overdue();
     private @Nullable F serving;
-    private boolean isInTurn;
 
     /** A flow that wakes is charged at least this, so it cannot save up while idle. It still goes ahead of the flows that wait. */
     private long level;
@@ -146,7 +144,6 @@ public final class FairQueue<F extends FairQueue.Flow> {
         Flow flow = woken;
         if (!flow.isActive) {
             flow.isActive = true;
-            overdue.woke(flow);
             letOff(flow);
             flow.charged = Math.max(flow.charged, level);
             enqueue(woken);
@@ -164,11 +161,6 @@ public final class FairQueue<F extends FairQueue.Flow> {
 
     /** The flow to serve, or {@link #NONE}. A flow must be {@linkplain #served charged} before the next is taken. */
     public long take(boolean admitsHeavy) {
-        serving = takeOverdue();
-        isInTurn = serving == null;
-        if (serving != null) {
-            return serving.id;
-        }
         boolean isHeavyFirst = admitsHeavy
                 && !heavy.isEmpty()
                 && (light.isEmpty() || ORDER.compare(heavy.element(), light.element()) < 0);
@@ -196,21 +188,8 @@ public final class FairQueue<F extends FairQueue.Flow> {
         free = Math.min(free + cost / FREE_PARTS, RESERVED_PIECES * quantum);
         long time = Math.min(Costs.weight(sureNanos, 0), MOST_QUANTA * quantum);
         flow.averageTime += (time - flow.averageTime) / AVERAGED_PIECES;
-        overdue.worked(flow, cost, isInTurn);
         charge(cost, Costs.weight(0, handledBytes), hasMore);
         return weight >= quantum ? cost : 0;
-    }
-
-    /** A heavy flow waits for its turn. */
-    private @Nullable F takeOverdue() {
-        while (overdue.first() instanceof Flow flow) {
-            if (flow.expected < quantum) {
-                light.remove(flow);
-                return flows.get(flow.id);
-            }
-            overdue.remove(flow);
-        }
-        return null;
     }
 
     private void letOff(Flow flow) {
@@ -226,7 +205,7 @@ public final class FairQueue<F extends FairQueue.Flow> {
         long counted = Math.min(cost, MOST_QUANTA * quantum);
         long waiting = (long) light.size() + heavy.size();
         long leastRise = Math.ceilDiv(counted, SLOWEST_RISE * (waiting + 1));
-        level = Math.max(level + leastRise, isInTurn ? flow.charged + Math.min(0, flow.expected - quantum) : 0);
+        level = Math.max(level + leastRise, flow.charged + Math.min(0, flow.expected - quantum));
         flow.charged += counted;
         expectSize(flow, Math.min(size, MOST_QUANTA * quantum));
         flow.expected = Math.max(flow.expectedSize, flow.averageTime);
@@ -234,11 +213,6 @@ public final class FairQueue<F extends FairQueue.Flow> {
         if (hasMore) {
             letOff(flow);
             enqueue(served);
-        } else {
-            overdue.remove(flow);
-        }
-        if (!hasFlow(true)) {
-            overdue.rested();
         }
     }
 
