@@ -24,7 +24,7 @@ The node now sends the console its values as text, and a key is the content of a
 **Left.** Turns of different kernels still go by those kernels' clocks, and within a millisecond by their depths, which cannot tell every cause. The console orders only its one page.
 
 A story still ends at "went on" if no program's turn decides the promise: after `NoSuchVat`, a service's answer, `break` or a resolver
-outside the story. These designs were considered, and none was built:
+outside the story. These designs were considered first:
 
 | Design | Trouble |
 |---|---|
@@ -32,6 +32,31 @@ outside the story. These designs were considered, and none was built:
 | The kernel notes a call that fails without running, in `Replies.reject`, as an entry of its host | It covers `NoSuchVat` and `VatEnded`. No host has emitted so far, so it must be crossed with retirement. |
 | A service keeps each call's requester, and notes its answer | It needs a table and an act, and so cluster version 7. |
 
-The last two together look right.
+## An attempt that failed: the kernel waits for the result
 
-**Tests.** `TrueStoriesTest`, whose `aStoryHasAFailureThatNoTurnGave` is expected to fail, and `EventsIT` for the console's text.
+The first design was built with no program's step, in about 20 lines. When a marked method returned a promise, `Turns` added an `Await` for
+it with no object, as `HandOuts` does. When that was due, the kernel emitted a note with the promise's outcome. It needed no new saved
+form or message, and a call with no story paid nothing.
+
+It gave the story its outcome in all three cases that were tried: `NoSuchVat`, a service's answer, and a resolver outside the story. The
+trouble in the table did not arise, since an ignored failure was still listed once. But **a refused payment could no longer be retried**:
+
+| `pay` returns `payee.credit()`, which throws, and the client never looks | Listed | Can be retried |
+|---|---|---|
+| With no wait, whether the result is let go before or after the failure | Once | Yes |
+| With the wait, in both of those cases | Once | No |
+
+A result that is also awaited is no tail call, so it gets a place that the payer's vat holds. Returning it counts as that vat's look, and
+the undone call is then dropped with the place. So `@Recorded` would have taken `vatline failures --retry` from the very calls that it is
+meant for. That is worse than a missing line, and the change was withdrawn. By reading, a loop of marked calls would also have kept a wait
+for each round.
+
+| What could come next | Trouble, by reading |
+|---|---|
+| Wait only if the result is no tail call's, and note each tail call where it ends | The wait covers services, `break` and resolvers. But a tail call can end with no program's turn in `Replies.reject`, `Sending.answer`, `Sending.refuse`, `Relay`, a host's turn, a client's object or a repair. Most have no vat to own the entry. |
+| A watcher that is told the outcome, but neither wants the result nor counts as a look | It is one mechanism for every case. It must travel with a `Reply`, which is a new form, and so needs a cluster version. |
+
+The second looks right.
+
+**Tests.** `TrueStoriesTest`, and `EventsIT` for the console's text. `aStoryHasAFailureThatNoTurnGave`, `aStoryHasAServicesAnswer` and
+`aStoryHasWhatAResolverOutsideItDecided` are expected to fail. `aRecordedCallsIgnoredTailCallCanBeRetried` fails with the withdrawn wait.

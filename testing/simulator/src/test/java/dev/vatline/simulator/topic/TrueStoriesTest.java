@@ -5,18 +5,28 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deadline;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Recorded;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.diagnosis.Incident;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
 import dev.vatline.values.topic.Story.Turn;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A story has the turns that its programs wrote, in the order in which they ran. */
@@ -37,6 +47,16 @@ class TrueStoriesTest {
 
         @Recorded(key = Recorded.FIRST_ARGUMENT)
         Promise<Boolean> screen(String reference, String service);
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        Promise<Long> pay(String reference, Hub payee);
+
+        Promise<Long> credit();
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        Promise<Boolean> hold(String reference);
+
+        void release();
     }
 
     interface HubSteps {
@@ -44,6 +64,8 @@ class TrueStoriesTest {
     }
 
     static final class Office extends Durable<HubSteps> implements Hub, HubSteps {
+        private @Nullable Deferred<Boolean> held;
+
         @Override
         public void submit(String reference, Hub ledger) {
             later().screened(reference, ledger);
@@ -65,6 +87,27 @@ class TrueStoriesTest {
             return Deadline.at(
                     now().plusSeconds(60),
                     () -> directory().service(service, Screening.class, "lane").clear("GB82"));
+        }
+
+        @Override
+        public Promise<Long> pay(String reference, Hub payee) {
+            return payee.credit();
+        }
+
+        @Override
+        public Promise<Long> credit() {
+            throw new Refusal("the account is closed");
+        }
+
+        @Override
+        public Promise<Boolean> hold(String reference) {
+            held = newPromise();
+            return held.promise();
+        }
+
+        @Override
+        public void release() {
+            Objects.requireNonNull(held).resolver().resolve(true);
         }
     }
 
@@ -121,6 +164,43 @@ class TrueStoriesTest {
         assertThat(story("p1").getLast().result())
                 .asString()
                 .contains(result.failure().orElseThrow().type());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only programs' turns are noted", withExceptions = AssertionError.class)
+    void aStoryHasAServicesAnswer() {
+        client.await(hub.screen("p1", "sanctions"));
+
+        assertThat(story("p1").getLast().result()).isEqualTo(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the story's own turns are noted", withExceptions = AssertionError.class)
+    void aStoryHasWhatAResolverOutsideItDecided() {
+        Promise<Boolean> result = hub.hold("p1");
+        hub.release();
+        client.await(result);
+
+        assertThat(story("p1").getLast().result()).isEqualTo(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecordedCallsIgnoredTailCallCanBeRetried(boolean isReleasedAfterItFails) {
+        Hub payee = client.await(
+                client.create("payee", Hub.class, Blueprint.of(Office.class).onKernel(0)));
+        Promise<Long> result = hub.pay("p1", payee);
+        if (isReleasedAfterItFails) {
+            world.settle();
+        }
+        client.release(result);
+        world.settle();
+
+        var failures = new Incidents(
+                new Probe(world.operator("east"), world::await, (_, _) -> {}), Space.FAILURES, null, null);
+        assertThat(failures.list(10).oldest())
+                .extracting(Incident::message, Incident::canRetry)
+                .containsExactly(tuple("the account is closed", true));
     }
 
     private List<Turn> story(String key) {
