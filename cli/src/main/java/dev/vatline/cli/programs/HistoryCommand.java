@@ -8,7 +8,6 @@ import dev.vatline.values.topic.Story;
 import dev.vatline.wire.Requester;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,9 @@ import picocli.CommandLine.Parameters;
 /** {@code vatline history}. */
 @Command(name = "history", description = "Show the turns that were recorded under a key. It needs the role history.")
 public final class HistoryCommand extends Connected {
+    /** A story, as {@code --json} prints it. */
+    record Told(List<Story.Turn> turns, boolean mayLackTurns) {}
+
     @Parameters(
             paramLabel = "KEY",
             description = "A recorded method's key, a request's idempotency key, or a vat's name.")
@@ -33,14 +35,21 @@ public final class HistoryCommand extends Connected {
             rest = page.rest();
         } while (rest.isPresent());
         List<Story.Turn> turns = Story.turnsOf(pages);
-        print(
-                Map.of("turns", turns),
-                turns.isEmpty()
-                        ? "Nothing is recorded under this key."
-                        : turns.stream()
-                                .map(HistoryCommand::describe)
-                                .map(Labels::harmless)
-                                .collect(Collectors.joining("\n")));
+        boolean mayLackTurns = pages.stream().anyMatch(Story::mayLackTurns);
+        print(new Told(turns, mayLackTurns), tell(turns, mayLackTurns));
+    }
+
+    static String tell(List<Story.Turn> turns, boolean mayLackTurns) {
+        String lines = turns.isEmpty()
+                ? "Nothing is recorded under this key."
+                : turns.stream()
+                        .map(HistoryCommand::describe)
+                        .map(Labels::harmless)
+                        .collect(Collectors.joining("\n"));
+        return mayLackTurns
+                ? lines
+                        + "\nNote: the kernel that filed this key was abandoned, so any turns from before that may be missing."
+                : lines;
     }
 
     static String describe(Story.Turn turn) {

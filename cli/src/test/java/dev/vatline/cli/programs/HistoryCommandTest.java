@@ -13,6 +13,13 @@ class HistoryCommandTest {
         assertThat(HistoryCommand.describe(approval(false))).startsWith("noon  for ann  hub approve(\"p1\")");
     }
 
+    @Test
+    void aStoryThatMayLackTurnsSaysSoEvenIfItHasNone() {
+        assertThat(HistoryCommand.tell(List.of(approval(true)), true)).contains("approve", "may be missing");
+        assertThat(HistoryCommand.tell(List.of(), true)).contains("may be missing");
+        assertThat(HistoryCommand.tell(List.of(approval(true)), false)).doesNotContain("may be missing");
+    }
+
     private static Story.Turn approval(boolean isDirect) {
         return new Story.Turn(
                 "noon",

@@ -87,7 +87,10 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
             }
             next = page.hasMore() ? Optional.of(page.rest()) : Optional.empty();
         }
-        return Promise.of(new Story(Batch.of(TurnNote.TOPIC, entries), next));
+        // A shard leaves the kernel of its own number only when that is abandoned.
+        boolean isInherited =
+                hosts.topology().kernelOfName(key) != hosts.topology().shardOf(key);
+        return Promise.of(new Story(Batch.of(TurnNote.TOPIC, entries), next, isInherited));
     }
 
     /** It also waits for the retention to have really passed, so a clock that leaps deletes nothing. */

@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * A page of the turns that were recorded under one key. Earlier pages have earlier milliseconds, and {@link #turnsOf} orders each.
  *
  * @param rest present if there are more
+ * @param mayLackTurns whether the key's stories were once filed in a kernel that has been abandoned
  */
-public record Story(Batch entries, Optional<Cursor> rest) {
+public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) {
     /** The program of a service's vat. */
     private static final String SERVICE = "*service";
 

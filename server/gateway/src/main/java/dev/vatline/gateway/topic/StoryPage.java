@@ -50,7 +50,7 @@ public final class StoryPage {
         }
     }
 
-    private record Shown(List<Line> turns, boolean hasMore) {}
+    private record Shown(List<Line> turns, boolean hasMore, boolean mayLackTurns) {}
 
     private StoryPage() {}
 
@@ -75,7 +75,8 @@ public final class StoryPage {
         byte[] json = JsonValues.writeLine(
                 new Shown(
                         story.turns().stream().map(Line::of).toList(),
-                        story.rest().isPresent()),
+                        story.rest().isPresent(),
+                        story.mayLackTurns()),
                 call::hasRoomFor);
         if (json == null) {
             throw Rejection.noRoomForAnswer();

@@ -32,8 +32,17 @@ function outcome({ ending, result }) {
   return { RETURNED: result, WENT_ON: "goes on", FAILED: `failed: ${result}` }[ending];
 }
 
-/** @param {{turns: Turn[], hasMore: boolean}} story */
-function tell({ turns, hasMore }) {
+/** @param {{turns: Turn[], hasMore: boolean, mayLackTurns: boolean}} story */
+function tell({ turns, hasMore, mayLackTurns }) {
+  const loss = "The kernel that filed this key was abandoned, so any turns from before that may be missing.";
+  return mayLackTurns ? [note(loss), ...list(turns, hasMore)] : list(turns, hasMore);
+}
+
+/**
+ * @param {Turn[]} turns
+ * @param {boolean} hasMore
+ */
+function list(turns, hasMore) {
   if (turns.length === 0) {
     return [note("Nothing is recorded under this key.")];
   }

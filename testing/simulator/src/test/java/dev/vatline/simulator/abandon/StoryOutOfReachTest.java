@@ -88,6 +88,25 @@ class StoryOutOfReachTest {
         assertThat(site.world.census().failures()).isZero();
     }
 
+    @Test
+    void onlyAStoryThatAnAbandonedKernelFiledSaysThatItMayLackTurns() {
+        site.world.heal();
+        site.world.settle();
+        assertThat(firstPageOf(far).mayLackTurns()).isFalse();
+
+        site.abandonTheSouth();
+        site.client.await(till.pay(far, "later"));
+        site.world.run(Duration.ofSeconds(15));
+
+        assertThat(turnsOf(far)).isEqualTo(1);
+        assertThat(firstPageOf(far).mayLackTurns()).isTrue();
+        assertThat(firstPageOf(near).mayLackTurns()).isFalse();
+    }
+
+    private Story firstPageOf(String key) {
+        return site.client.await(site.client.frontDesk().history(key, Optional.empty()));
+    }
+
     private int turnsOf(String key) {
         int turns = 0;
         Optional<Cursor> rest = Optional.empty();
