@@ -16,3 +16,6 @@ Found by: an independent test on 30 separate machines.
 Loads within a twentieth of a core count as equal, so an idle cluster still deals its heirs out in turn.
 
 **Tests.** `RetiringByLoadTest`, and `ReliefTest.aRetiredKernelsHeir*`.
+
+**At 5aeaba948** that test of `ReliefTest` fails: the heir is the busy kernel 0, and not the idle kernel 1. It ran without its two checks of `busiestVatsCores`, which 0.6.0 lacks.
+`RetiringByLoadTest` was not run there, since the choice of which kernels to retire took no loads.

@@ -47,3 +47,6 @@ Leading from another region costs a hop at most 80 ms. So the time is now the fi
 
 **Test.** `StarvedLeaderTest` has stalls of 2 ms in 5, rivals, and a successor that stalls. All three fail with the first version, and 0.6.0 has no handover at all. It also has a successor that is starved in turn, and a cluster in which every machine has rivals.
 Its first test now expects the lead back after five minutes. The stalls of `StarvedRunsTest` rose from 24 to 30% to 28 to 32%, to stay over the new limit, and it no longer counts a handover that the balancer ordered. It puts faults around the handover.
+
+**At 5aeaba948** the first test of `StarvedLeaderTest` fails with three replicas and with six: after 8 s of stalls, the starved node still leads.
+That test ran unchanged. For its class to compile, other tests lost their calls of `contend` and `behindNanos`, and were not run.

@@ -19,3 +19,6 @@ With six replicas and two kernels a node, they did in all three seeds, after the
 **What is left.** A replica keeps its loop. With six replicas, a rebuilt leader may take the spare loop beside a follower, and they share it if that follower's leader is lost too. Without `separate_followers`, loops go by the kernel's number.
 
 **Test.** `SeparateFollowersTest`, and the last two tests of `StarvedLeaderTest` for a drain and a takeover.
+
+**At 5aeaba948** those two tests fail, unchanged. Both leads reach one node, and its slowest call then takes 6.6 s after the drain and 6.9 s after the takeover, against a limit of 0.45 s.
+The choice of an heir has [its own test](drain-retired-into-the-busiest.md), which fails there too.

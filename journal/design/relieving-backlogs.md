@@ -48,9 +48,10 @@ Judging by the latest period gave 2.1 s and 24 s by itself, and the quicker depa
 
 | Test | Change | Why |
 |---|---|---|
-| `PlacementByLoadTest.onSixHundredNodes*` | Its hot kernels take 80 to 90% of a core, where they took 50 to 80. | One node followed two of them at 43% of a loop, which is now left alone. |
+| `PlacementByLoadTest.onSixHundredNodes*` | Hot kernels must share no node at 80 to 90% of a core, where that held at 50 to 80. A second case keeps the old loads: the busiest shared loop must fall from 98% to half or less, and then nothing may move. | At the old loads, one node followed two of them at 43% of a loop, which is now left alone. |
 | `RetirementTest.aRetiredKernelStaysClosed*` | It watches the closed kernel for 20 s, where it did for 10. | Its last check needs even counts, which [wait for calm](../bugs/new-map-leader-forgot-slow-nodes.md). |
 | `WholeMoveTest.theMoveEnds*` | The kernel's final replicas must have opened it, where its first target had to. | The map's next leader calls that move off and plans another. So that target had the kernel by chance, and 5aeaba948 fails two seeds of four. |
+| `WholeMoveTest.theOnlyTarget*` | New. The old nodes stay away, and the target with a new disk must open the kernel while the move stands. | A second reader saw that the row above had left [that rule](../bugs/one-new-folder-held-up-a-whole-move.md) untested. With an empty list of whole moves, this test fails and the other two of its class pass. |
 
 ## What is left
 

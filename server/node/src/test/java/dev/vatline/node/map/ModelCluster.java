@@ -24,6 +24,7 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -174,19 +175,32 @@ final class ModelCluster {
                 .toList();
     }
 
-    /** With a follower at a third of its leader's work. */
     double busiestLoop() {
+        return busiestLoopWith(1);
+    }
+
+    /** Of those that have several replicas. */
+    double busiestSharedLoop() {
+        return busiestLoopWith(2);
+    }
+
+    /** With a follower at a third of its leader's work. */
+    private double busiestLoopWith(int leastReplicas) {
         double[] works = works();
-        Map<List<Integer>, Double> loops = new HashMap<>();
+        Map<List<Integer>, DoubleSummaryStatistics> loops = new HashMap<>();
         for (ReplicaSet seat : kernels()) {
             for (int node : seat.replicas()) {
-                loops.merge(
-                        List.of(node, seat.kernel() % metadata.layout().kernelsPerNode()),
-                        works[seat.kernel()] / (node == seat.replicas().getFirst() ? 1 : 3),
-                        Double::sum);
+                loops.computeIfAbsent(
+                                List.of(node, seat.kernel() % metadata.layout().kernelsPerNode()),
+                                _ -> new DoubleSummaryStatistics())
+                        .accept(works[seat.kernel()] / (node == seat.replicas().getFirst() ? 1 : 3));
             }
         }
-        return Collections.max(loops.values());
+        return loops.values().stream()
+                .filter(loop -> loop.getCount() >= leastReplicas)
+                .mapToDouble(DoubleSummaryStatistics::getSum)
+                .max()
+                .orElseThrow();
     }
 
     private double[] works() {

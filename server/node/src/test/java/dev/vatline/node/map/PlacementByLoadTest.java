@@ -243,6 +243,19 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void onSixHundredNodesNoLoopPassesHalfBusyBySharingMilderKernels() {
+        ModelCluster cluster = new ModelCluster(USUAL, 200, 1);
+        cluster.work = kernel -> kernel % 200 < 3 ? 0.8 - 0.15 * (kernel % 200) : 0.05;
+        cluster.noise = 0.1;
+        assertThat(cluster.busiestSharedLoop()).isGreaterThan(0.9);
+
+        cluster.run(150);
+
+        assertThat(cluster.busiestSharedLoop()).isLessThanOrEqualTo(0.5);
+        assertThat(cluster.run(60)).isEmpty();
+    }
+
+    @Test
     void aHotKernelStaysWhereItIsAndTheOthersLeave() {
         ModelCluster cluster = new ModelCluster(USUAL, 12, 1);
         cluster.work = kernel -> kernel == 0 ? 0.6 : kernel < 3 ? 0 : 0.25;

@@ -3,6 +3,7 @@ package dev.vatline.simulator.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.platform.wire.ClusterMap.ReplicaSet;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -31,6 +32,22 @@ class WholeMoveTest {
                         && hasOpenedIt(world.nodes().get(node)));
     }
 
+    /** The old nodes stay away, so the move can neither end nor be called off. */
+    @Test
+    void theOnlyTargetWithANewDiskOpensTheKernelWhileAllItsReplicasAreMoving() {
+        SimulatedNode target = beginMove(1).getFirst();
+        ReplicaSet move = world.map().kernel(kernel);
+        move.leaving().forEach(node -> world.nodes().get(node).crash());
+
+        target.destroy();
+        target.restart();
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(operator.health().nodesOnNewFolders()).containsExactly(target.name());
+        assertThat(world.map().kernel(kernel)).isEqualTo(move);
+        assertThat(hasOpenedIt(target)).isTrue();
+    }
+
     @Test
     void neitherOfTwoTargetsWithNewDisksOpensTheKernelWhileItsOldNodesAreAway() {
         List<SimulatedNode> targets = replaceDisksOfTargets(2);
@@ -43,6 +60,16 @@ class WholeMoveTest {
     }
 
     private List<SimulatedNode> replaceDisksOfTargets(int count) {
+        List<SimulatedNode> targets = beginMove(count);
+        world.losePower();
+        targets.forEach(SimulatedNode::destroy);
+        world.heal();
+        world.run(Duration.ofMinutes(1));
+        return targets;
+    }
+
+    /** Returns the first {@code count} of its targets. */
+    private List<SimulatedNode> beginMove(int count) {
         operator.awaitHealthy();
         world.run(Duration.ofSeconds(10));
         List<SimulatedNode> holders = world.map().kernel(kernel).replicas().stream()
@@ -56,10 +83,6 @@ class WholeMoveTest {
                 .map(world.nodes()::get)
                 .toList();
         world.run(Duration.ofSeconds(1));
-        world.losePower();
-        targets.forEach(SimulatedNode::destroy);
-        world.heal();
-        world.run(Duration.ofMinutes(1));
         return targets;
     }
 }
