@@ -46,6 +46,9 @@ final class Stopper extends Thread implements LongSupplier {
     private static final int CAN_SIGNAL_THREAD = 1 << 10;
     private static final int CAN_SUSPEND = 1 << 20;
 
+    /** The JDK links a method handle again after 127 uses at most, and shares this class's handles with its other users. */
+    private static final int USES_UNTIL_LINKED = 128;
+
     private static final Linker LINKER = Linker.nativeLinker();
     private static final Arena FOR_GOOD = Arena.global();
 
@@ -162,8 +165,10 @@ final class Stopper extends Thread implements LongSupplier {
 
     /** From here JNI can find only the JDK's classes by name, so it is asked for the class of the current thread. */
     private static long ownClass(long jni) throws Throwable {
-        // This does nothing, and links every step.
-        reference(jni, JNI_NEW_GLOBAL_REF, 0, 0);
+        // These do nothing. They link every step, so that none needs a native method later.
+        for (int use = 0; use < USES_UNTIL_LINKED; use++) {
+            reference(jni, JNI_NEW_GLOBAL_REF, 0, 0);
+        }
         long threads = reference(jni, JNI_FIND_CLASS, text("java/lang/Thread"), 0);
         long currentThread = call(
                 function(jni, JNI_GET_STATIC_METHOD_ID),
