@@ -27,7 +27,7 @@ In the first two, 200 payers offer 2,000 calls a second to a kernel that takes 1
 **Fix.** `Backpressure` gives each turn's longest wait to what started the turn. A step holds its vat's timers. A call or an answer makes its object *slow*, and the kernels that call that object are told in their next packet.
 Each further object passes on half, so a ring of objects cannot keep itself slow. A wait lasts ten seconds for each call, and a minute at most. A queue that goes sooner than it seemed lets its callers go within half a second.
 
-Only timers wait, and each wait ends by itself, so nothing can deadlock. No call is held, so no order changes. Nothing is stored: a lost notice or a new leader costs one more call from each sender.
+Only timers wait, and each wait ends by itself, so nothing can deadlock. No call is held, so no order changes. Nothing is stored: a lost notice or a new leader costs one more call from each sender ([a later fix](a-notice-outlived-its-leader.md) made that true of the notice that ends a wait).
 The table has at most 16,384 objects. Notices are an optional part of a packet from cluster version 7 on. Before the raise, waits are passed on only within a kernel.
 
 With the main job's mix and one kernel at half speed, the backlog stayed between 1,300 and 4,000 for 160 s. When the kernel became quick again, the desks caught up within 10 s, and the rate was then steady.

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.link;
 
 import dev.vatline.base.Names;
+import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -36,9 +37,9 @@ public final class Backpressure {
 
     private int slowCalls;
 
-    Backpressure(LongSupplier steadyMillis, ObjIntConsumer<SlowObjects.Notice> tell) {
+    Backpressure(LongSupplier steadyMillis, ObjIntConsumer<SlowObjects.Notice> tell, IntPredicate probe) {
         this.steadyMillis = steadyMillis;
-        objects = new SlowObjects(tell);
+        objects = new SlowObjects(tell, probe);
     }
 
     /** Notes a call that has joined an inbox. {@code inbox} gives the wait for that, if it has been long. */
@@ -56,6 +57,8 @@ public final class Backpressure {
         slowCalls += slow != null || crowded != null ? 1 : 0;
         if (crowded != null) {
             noteQueued(crowded, call.flow(), target, Position.sequence(call.position()));
+        } else if (slow != null) {
+            slow.expectRenewal(steadyMillis.getAsLong());
         }
         if (slow != null && (slowest == null || slow.waitMillis > slowest.waitMillis)) {
             slowest = slow;

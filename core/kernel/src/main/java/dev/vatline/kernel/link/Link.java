@@ -283,7 +283,7 @@ final class Link {
         }
     }
 
-    private boolean isAnswering(long nowMillis) {
+    boolean isAnswering(long nowMillis) {
         return silentSinceMillis == NEVER || nowMillis - silentSinceMillis < LONG_MILLIS;
     }
 

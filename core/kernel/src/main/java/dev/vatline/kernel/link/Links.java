@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * no packet, but they get positions and go through the gate like any other.
  */
 public final class Links {
-    public final Backpressure backpressure = new Backpressure(() -> this.nowMillis, this::tell);
+    public final Backpressure backpressure = new Backpressure(() -> this.nowMillis, this::tell, this::probe);
 
     private final int self;
     private final Store store;
@@ -325,7 +325,7 @@ public final class Links {
         }
         link.heard(packet, opened, nowMillis);
         for (SlowObjects.Notice notice : packet.slowObjects()) {
-            backpressure.objects.hear(notice, nowMillis);
+            backpressure.objects.hear(notice, peer, nowMillis);
         }
         if (isForked) {
             link.oweReport(nowMillis, true);
@@ -382,6 +382,7 @@ public final class Links {
     public void routeChanged(int peer) {
         if (peer != self) {
             link(peer).reroute(nowMillis);
+            backpressure.objects.forgetWordsOf(peer);
             touch(link(peer));
         }
     }
@@ -504,6 +505,17 @@ public final class Links {
             link(peer).tell(notice, nowMillis);
             touch(link(peer));
         }
+    }
+
+    /** Asks a peer for a report, since an idle link would not notice its silence. Returns whether it has been answering. */
+    private boolean probe(int peer) {
+        if (isClosed(peer)) {
+            return false;
+        }
+        Link link = link(peer);
+        link.ask(nowMillis);
+        touch(link);
+        return link.isAnswering(nowMillis);
     }
 
     private boolean isBehind(long flow, Link link) {

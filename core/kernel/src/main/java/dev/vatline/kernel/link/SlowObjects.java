@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +15,20 @@ import org.jspecify.annotations.Nullable;
  * The objects, here or in other kernels, whose calls end up in a long queue: their own vat's inbox, a crowded link, or that of
  * another such object. This is how a backlog reaches the {@linkplain SlowedSenders timers} that feed it through other vats.
  *
- * <p>It only paces, so nothing is stored or sent again. What is forgotten is learned from the next call.
+ * <p>It only paces, so nothing is stored or sent again. What is forgotten is learned from the next call. Only the leader
+ * that gave a word can take it back, so a word stands only while that leader answers, and renews it after a call.
  */
 final class SlowObjects {
     /** A slowed sender calls again after one wait, and must find the object still listed. */
     private static final long SPARE_MILLIS = 2_000;
 
     private static final long REVIEW_MILLIS = 500;
+
+    /** A slow object answers a call with a notice in this time. */
+    private static final long RENEWAL_MILLIS = 2_000;
+
+    private static final int HERE = -1;
+    private static final long NEVER = Long.MAX_VALUE;
 
     /** Past this many, the oldest are forgotten. */
     private static final int MOST_OBJECTS = 16_384;
@@ -44,10 +52,20 @@ final class SlowObjects {
         /** The present wait in the queue that made it slow. Null if the object is in another kernel. */
         private @Nullable LongSupplier queue;
 
+        /** The kernel that gave the word. */
+        private int teller = HERE;
+
+        /** When the first call since the word went to its teller. */
+        private long calledMillis = NEVER;
+
         /** The kernels that have called it, and those of them that have not been told since. */
         private final BitSet callers = new BitSet(0);
 
         private final BitSet untold = new BitSet(0);
+
+        void expectRenewal(long nowMillis) {
+            calledMillis = Math.min(calledMillis, nowMillis);
+        }
 
         private boolean hasLapsed(long nowMillis) {
             return nowMillis - foundMillis >= 2 * waitMillis + SPARE_MILLIS;
@@ -58,10 +76,13 @@ final class SlowObjects {
     private final SequencedMap<Long, Slow> byObject = new LinkedHashMap<>();
 
     private final ObjIntConsumer<Notice> tell;
+    private final IntPredicate probe;
     private long reviewedMillis;
 
-    SlowObjects(ObjIntConsumer<Notice> tell) {
+    /** @param probe asks a kernel for a sign of life, and says whether it has been giving them */
+    SlowObjects(ObjIntConsumer<Notice> tell, IntPredicate probe) {
         this.tell = tell;
+        this.probe = probe;
     }
 
     @Nullable
@@ -86,14 +107,23 @@ final class SlowObjects {
             return;
         }
         if (slow == null || waitMillis >= slow.waitMillis - (nowMillis - slow.foundMillis)) {
-            slow = renew(object, waitMillis, nowMillis);
+            slow = renew(object, waitMillis, HERE, nowMillis);
             slow.queue = queue;
         }
         tell(object, slow, slow.untold);
     }
 
-    void hear(Notice notice, long nowMillis) {
-        renew(notice.object, notice.waitMillis, nowMillis).queue = null;
+    void hear(Notice notice, int teller, long nowMillis) {
+        renew(notice.object, notice.waitMillis, teller, nowMillis).queue = null;
+    }
+
+    /** Voids the words of a kernel that may have a new leader. */
+    void forgetWordsOf(int teller) {
+        for (Slow slow : byObject.values()) {
+            if (slow.teller == teller) {
+                slow.waitMillis = 0;
+            }
+        }
     }
 
     /** A queue can go much sooner than it seemed, as when a slow machine recovers. Callers that wait make no call to learn that. */
@@ -104,6 +134,9 @@ final class SlowObjects {
         reviewedMillis = nowMillis;
         byObject.values().removeIf(slow -> slow.hasLapsed(nowMillis));
         byObject.forEach((object, slow) -> {
+            if (slow.teller != HERE && slow.waitMillis > 0 && !isUpheld(slow, nowMillis)) {
+                slow.waitMillis = 0;
+            }
             long leftMillis = slow.waitMillis - (nowMillis - slow.foundMillis);
             long waitMillis = slow.queue == null || leftMillis < REVIEW_MILLIS ? leftMillis : slow.queue.getAsLong();
             if (leftMillis > 0 && waitMillis < leftMillis / 2) {
@@ -114,10 +147,16 @@ final class SlowObjects {
         });
     }
 
-    private Slow renew(long object, long waitMillis, long nowMillis) {
+    private boolean isUpheld(Slow slow, long nowMillis) {
+        return slow.calledMillis > nowMillis - RENEWAL_MILLIS && probe.test(slow.teller);
+    }
+
+    private Slow renew(long object, long waitMillis, int teller, long nowMillis) {
         Slow slow = Objects.requireNonNullElseGet(byObject.get(object), Slow::new);
         slow.waitMillis = Math.min(waitMillis, SlowedSenders.LONGEST_HOLD_MILLIS);
         slow.foundMillis = nowMillis;
+        slow.teller = teller;
+        slow.calledMillis = NEVER;
         byObject.putLast(object, slow);
         if (byObject.size() > MOST_OBJECTS) {
             byObject.pollFirstEntry();

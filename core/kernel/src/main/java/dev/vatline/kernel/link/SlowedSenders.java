@@ -21,6 +21,9 @@ final class SlowedSenders {
 
     private static final long LEAST_POLL_MILLIS = 50;
 
+    /** A wait can lose its cause at any time, and in an idle kernel only these polls find that out. */
+    private static final long MOST_POLL_MILLIS = 1_000;
+
     /** @param leftMillisAt gives, for the present time, the most that is left of the wait */
     private record Hold(LongUnaryOperator leftMillisAt, long sinceMillis, long mostMillis) {}
 
@@ -42,7 +45,7 @@ final class SlowedSenders {
         long heldMillis = nowMillis - hold.sinceMillis;
         long leftMillis = Math.min(hold.leftMillisAt.applyAsLong(nowMillis), hold.mostMillis - heldMillis);
         if (leftMillis > 0) {
-            return Math.min(Math.max(LEAST_POLL_MILLIS, heldMillis / 4), leftMillis);
+            return Math.min(Math.clamp(heldMillis / 4, LEAST_POLL_MILLIS, MOST_POLL_MILLIS), leftMillis);
         }
         holds.remove(vat);
         return 0;

@@ -14,7 +14,8 @@ class SlowObjectsTest {
 
     private final List<Integer> told = new ArrayList<>();
     private long nowMillis;
-    private final Backpressure backpressure = new Backpressure(() -> nowMillis, (_, kernel) -> told.add(kernel));
+    private final Backpressure backpressure =
+            new Backpressure(() -> nowMillis, (_, kernel) -> told.add(kernel), _ -> true);
 
     @Test
     void objectsThatKeepCallingEachOtherDoNotKeepEachOtherSlow() {
@@ -57,6 +58,31 @@ class SlowObjectsTest {
 
         assertThat(told).containsExactly(1);
         assertThat(heldMillis(1)).isZero();
+    }
+
+    @Test
+    void aWordThatIsNotRenewedAfterACallHoldsNobody() {
+        backpressure.objects.hear(new SlowObjects.Notice(ANN, 60_000), 1, nowMillis);
+        send(ANN);
+        backpressure.endStep();
+        nowMillis = 2_000;
+
+        backpressure.review(nowMillis);
+
+        assertThat(heldMillis(1)).isZero();
+    }
+
+    @Test
+    void aWordThatIsRenewedAfterACallStands() {
+        backpressure.objects.hear(new SlowObjects.Notice(ANN, 60_000), 1, nowMillis);
+        send(ANN);
+        backpressure.endStep();
+        backpressure.objects.hear(new SlowObjects.Notice(ANN, 60_000), 1, nowMillis);
+        nowMillis = 2_000;
+
+        backpressure.review(nowMillis);
+
+        assertThat(heldMillis(1)).isEqualTo(10_000);
     }
 
     private void passOn(long object, long target) {
