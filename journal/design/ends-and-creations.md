@@ -18,7 +18,7 @@ Only the first and the last were built.
 | The shard asks the sender how long ago it sent the `end` | That only compares clocks, and is in doubt for a round trip. |
 | Refuse to end a young vat of another caller | It refuses a caller who has awaited the creation. |
 | Frames carry the ends that they follow | It grows every frame and row. |
-| **A logical clock that only `end` advances** | Chosen. |
+| **A logical clock that `end` advances** | Chosen. |
 
 ## The argument
 
@@ -35,31 +35,33 @@ A vat or a host that moves travels in frames, so its new kernel has the clock be
 A repeat of an `end` is a new request with a new stamp, and ends the vat that has the name by then. A keyed repeat that is answered from its key never reaches the directory.
 
 **Outside the cluster** no clock travels. An operator who hears by telephone of a new vat may use a kernel that has missed the latest ends. So an `end` also raises the clock to the time.
-It is then refused wrongly only if some earlier `end` was stamped with a time that its own kernel has not reached. The refusal brings the clock with it, so a second try works.
+Likewise a creation raises it to a whole second that is two to three seconds ago, so that it [follows an `end` that waits in a cut](../bugs/old-end-ended-an-unrelated-vat.md).
+An `end` is then refused wrongly only if some earlier request was stamped with a time that its own kernel has not reached. The refusal brings the clock with it, so a second try works.
 That is why it is `EndOvertaken`, which says that the vat *may* be newer, and not `NoSuchVat`, which would then be false.
 
 ## Cost
 
 In the simulator, nine kernels with three replicas each ran 1,000 payments by name a second through three vats, for two seconds. With 1,000 creations and ends a second beside them,
 the nodes sent 19.78, 19.75 and 19.68 MB on three seeds, against 19.11, 19.09 and 19.01 with the clock held at zero: 3.5% more. With one end beforehand and none during the run, they sent 0.09% more.
-Processor time was not measured. The table is counted.
+That was before creations raised the clock. Processor time was not measured. The table is counted.
 
 | | |
 |---|---|
 | An ordinary call | Nothing |
-| A packet, while no vat is ended | A test of its first byte, and once any vat has ever been ended, a lookup in a map |
+| A packet, while no vat is created or ended | A test of its first byte, and once any has been, a lookup in a map |
 | An `end` | Each kernel that hears of it writes one row. Each link's next packets have nine more bytes, for about two round trips. |
 | A lookup | Its method's name is read once more. |
-| A creation, once any vat has been ended | Eight bytes in two calls, and one row at its shard for as long as the vat lasts |
+| A creation | Eight bytes in two calls, and one row at its shard for as long as the vat lasts. About once a second, one costs what an `end` does. |
 
-It needs cluster version 7, and `EndClock.stampEnd` is the only branch: before that the clock stays zero, and so nothing has a stamp.
+It needs cluster version 7, and `EndClock.stamp` is the only branch: before that the clock stays zero, and so nothing has a stamp.
 
 ## What is left
 
 - A stamp shows only afterwards that a request was passed. A lookup or a list that has been answered cannot be taken back, so those can still pass another caller's request. So can a `create` that meets the name's old vat.
-- An `end` can still pass a creation, and fail with `NoSuchVat`. Stamps would make it safe to wait for creations that precede it inside the cluster. But a creation that is sent seconds later, by a caller that has heard nothing, can have a lower stamp too.
+- An `end` can still pass a creation, and fail with `NoSuchVat`. Stamps would make it safe to wait for creations that precede it inside the cluster. But a creation that is sent a second later, by a caller that has heard nothing, can have a lower stamp too.
   A waiting `end` would discard that vat, so it does not wait.
-- A client that tells another of its unanswered `end` outside the cluster gets no order.
+- An unanswered `end` can end a vat that is ordered less than three seconds after it, if nothing in the cluster links the two.
+- An `end` from a kernel whose time is behind can be refused just after any other `end`. One number cannot say which end a creation follows.
 - The heir of an abandoned shard has no stamps for the vats that it inherits. An `end` that waited through the whole `abandon` can end one of those.
 
 **Checks.** `NamesAndOrderTest` crosses it with third parties, backlogs, moves, a pause, restarts, a restore and wrong clocks. `NamesStormTest` does so among faults. Both fail if kernels do not hear each other's clocks.

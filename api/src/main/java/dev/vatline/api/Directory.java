@@ -43,8 +43,10 @@ public interface Directory {
     Promise<List<Entry>> list(String prefix, String after, int limit);
 
     /**
-     * Ends a vat: its state is discarded, references to its objects break, and its name becomes free. It fails with
-     * {@code EndOvertaken}, and ends nothing, if it finds a vat that may have been created after it was sent.
+     * Ends a vat: its state is discarded, references to its objects break, and its name becomes free. From cluster
+     * version 7, it fails with {@code EndOvertaken} if it finds a vat whose creation it has led to through the cluster, or that was
+     * ordered three seconds or more after it by their kernels' times. It can end any other vat that has the name when it arrives.
+     * While kernels' times differ, it can also fail so for an older vat.
      */
     Promise<Void> end(String name);
 }

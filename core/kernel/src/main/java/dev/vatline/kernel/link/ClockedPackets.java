@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Puts the {@link EndClock} in front of the packets to each peer that may not have heard of its last change. So while nobody ends
+ * Puts the {@link EndClock} in front of the packets to each peer that may not have heard of its last change. So while nobody creates or ends
  * a vat, packets are as their links made them. Nothing here is stored, and a new leader tells every peer again.
  */
 public final class ClockedPackets {

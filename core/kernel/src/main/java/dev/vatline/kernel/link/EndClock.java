@@ -7,18 +7,25 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 
 /**
- * A logical clock that only the sending of an {@code end} advances, and that {@linkplain ClockedPackets no frame outruns}. Requests to create or end a vat are
+ * A logical clock that the sending of an {@code end} advances, and that {@linkplain ClockedPackets no frame outruns}. Requests to create or end a vat are
  * stamped with it. So a creation that follows an {@code end}, by any path through the cluster, has at least that end's stamp, and an
- * {@code end} that follows a creation has a higher one. See journal/design/ends-and-creations.md.
+ * {@code end} that follows a creation has a higher one. The time orders those that nothing in the cluster links.
+ * See journal/design/ends-and-creations.md.
  */
 public final class EndClock {
-    /** The stamp of a request that follows no end, and of every request before cluster version 7. */
+    /** The stamp of a request that neither creates nor ends a vat, and of every request before cluster version 7. */
     public static final long NONE = 0;
 
     private static final byte[] KEY = {Space.HEADER.code(), 'E'};
 
     /** So a burst of ends does not run ahead of the time. */
     private static final long TICKS_PER_MILLI = 1000;
+
+    /** So a creation does not refuse a later end from a kernel whose time is behind by this much. */
+    private static final long CREATION_LAG_MILLIS = 2000;
+
+    /** Every peer must be told of a change, so creations make one only this often. */
+    private static final long CREATION_STEP_MILLIS = 1000;
 
     /** Whatever a peer says, there is room to advance. */
     private static final long MOST_HEARD = Long.MAX_VALUE / 2;
@@ -32,28 +39,37 @@ public final class EndClock {
         value = row == null ? NONE : Decoder.whole(row, Decoder::amount);
     }
 
-    /** It is also the stamp of a creation. */
-    public long value() {
+    long value() {
         return value;
     }
 
-    /** The time puts it after the creations that its sender has heard of outside the cluster. No vat's safety rests on that. */
+    /** The time puts it after the ends that were sent some seconds ago, and that this kernel has not heard of. */
+    public long stampCreation() {
+        long pastMillis = store.timeMillis() - CREATION_LAG_MILLIS;
+        return stamp((pastMillis - pastMillis % CREATION_STEP_MILLIS) * TICKS_PER_MILLI);
+    }
+
+    /** The time puts it after the creations that its sender has heard of outside the cluster. */
     public long stampEnd() {
-        if (store.version() < Versions.V7) {
-            return NONE;
-        }
-        advanceTo(Math.max(value + 1, store.timeMillis() * TICKS_PER_MILLI));
-        return value;
+        return stamp(Math.max(value + 1, store.timeMillis() * TICKS_PER_MILLI));
     }
 
     void hear(long peers) {
-        if (peers > value) {
-            advanceTo(Math.max(value, Math.min(peers, MOST_HEARD)));
-        }
+        advanceTo(Math.min(peers, MOST_HEARD));
     }
 
-    private void advanceTo(long later) {
-        value = later;
-        store.rowsToChange().put(KEY, new Encoder().number(value).finish());
+    private long stamp(long least) {
+        if (store.version() < Versions.V7) {
+            return NONE;
+        }
+        advanceTo(least);
+        return value;
+    }
+
+    private void advanceTo(long least) {
+        if (least > value) {
+            value = least;
+            store.rowsToChange().put(KEY, new Encoder().number(value).finish());
+        }
     }
 }

@@ -340,7 +340,7 @@ public final class Sending {
     private long stamp(Value request) {
         return switch (changeIn.apply(request)) {
             case NONE -> EndClock.NONE;
-            case CREATION -> endClock.value();
+            case CREATION -> endClock.stampCreation();
             case END -> endClock.stampEnd();
         };
     }

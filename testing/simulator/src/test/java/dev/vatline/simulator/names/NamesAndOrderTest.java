@@ -365,6 +365,21 @@ class NamesAndOrderTest {
         next.await(next.end(account));
     }
 
+    /** The creator's kernel hears nothing of the end. */
+    @ParameterizedTest
+    @ValueSource(ints = {4, 10})
+    void anEndThatWaitsInACutSparesAVatThatIsCreatedSecondsLater(int seconds) {
+        assertThat(outcomeOfAnEndBeforeAnUnrelatedCreation(Duration.ofSeconds(seconds)))
+                .isEqualTo("EndOvertaken");
+        assertThat(client.await(client.lookup(account, Clerk.class).balance())).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the time orders only what is seconds apart", withExceptions = AssertionError.class)
+    void anEndThatWaitsInACutSparesAVatThatIsCreatedASecondLater() {
+        assertThat(outcomeOfAnEndBeforeAnUnrelatedCreation(SECOND)).isEqualTo("EndOvertaken");
+    }
+
     /** Each client hears of the other's work only outside the cluster, and then through it. */
     @Test
     void anEndThatFollowsAnotherCallersCreationIsNeverRefused() {
@@ -395,6 +410,17 @@ class NamesAndOrderTest {
         outcomeAfterHealing(listed);
 
         assertThat(listed.get()).hasSize(1);
+    }
+
+    private String outcomeOfAnEndBeforeAnUnrelatedCreation(Duration between) {
+        Client closer = clientOn(BANK);
+        closer.await(closer.lookup("bank", Clerk.class));
+        IntStream.of(0, PAYER, 3, SHARD, OTHER).forEach(kernel -> drop(BANK, kernel));
+        Promise<?> ended = closer.end(account);
+        world.run(between);
+        client.await(client.create(account, Clerk.class, Clerk.Saved.NEW.onKernel(PAYER))
+                .deposit());
+        return outcomeAfterHealing(ended);
     }
 
     /** Takes the results of an end and of the creation that has passed it. */
