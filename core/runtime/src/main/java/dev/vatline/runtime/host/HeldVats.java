@@ -101,8 +101,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
     /** Notes an end that waits in its name's queue, so that it cancels any vat that is held ahead of it. */
     Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach, long stamp) {
         if (areKnown(hosts.topology())) {
-            QueuedEnd earlier = ends.get(name);
-            ends.put(name, new QueuedEnd(result, reach, stamp, earlier != null && earlier.hasCancelled));
+            ends.put(name, new QueuedEnd(result, reach, stamp, hasCancellation(name)));
             cancelIfEnded(name);
         }
         return result;
@@ -115,13 +114,21 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
             return false;
         }
         ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, false));
+        shard.stamped().forgetIfUnused(name);
         return true;
+    }
+
+    /** Whether a vat has been cancelled, and no end has been told so yet. */
+    boolean hasCancellation(String name) {
+        QueuedEnd end = ends.get(name);
+        return end != null && end.hasCancelled;
     }
 
     /** Follows the last request in a name's queue. */
     void forgetEnd(String name) {
         if (ends.containsKey(name)) {
             ends.remove(name);
+            shard.stamped().forgetIfUnused(name);
         }
     }
 

@@ -239,9 +239,7 @@ record Shard(
 
     void free(String name) {
         vats.remove(name);
-        if (stamps.containsKey(name)) {
-            stamps.remove(name);
-        }
+        stamped().forgetIfUnused(name);
     }
 
     /** The result of the move or the end that a name's vat is in the middle of, if any. It has not settled. */

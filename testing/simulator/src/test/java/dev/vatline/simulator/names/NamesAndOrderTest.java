@@ -380,6 +380,21 @@ class NamesAndOrderTest {
         assertThat(outcomeOfAnEndBeforeAnUnrelatedCreation(SECOND)).isEqualTo("EndOvertaken");
     }
 
+    @Test
+    void anOvertakenEndDoesNotTakeTheAnswerOfTheEndThatCancelsAPausedCreation() {
+        amend(new MetadataChange.Pause(account, true));
+        drop(BANK, SHARD);
+        Promise<Void> overtaken =
+                client.await(bank.endThenReopen(0, account, List.of(payer))).getFirst();
+        world.run(SECOND);
+        world.heal();
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(List.of(overtaken, client.end(account)))
+                .map(this::outcomeOf)
+                .containsExactly("EndOvertaken", "done");
+    }
+
     /** Each client hears of the other's work only outside the cluster, and then through it. */
     @Test
     void anEndThatFollowsAnotherCallersCreationIsNeverRefused() {
