@@ -172,9 +172,15 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
     }
 
     private Optional<Promise<List<Directory.Entry>>> entryOf(String name) {
-        return staysHeld(name)
+        return staysHeld(name) && !isLost(name)
                 ? Optional.of(Promise.of(List.of(shard.entry(name, shard.listing(name, Reach.UNLIMITED)))))
                 : Optional.empty();
+    }
+
+    /** Its name is then about to be freed, by its builder's answer. */
+    private boolean isLost(String name) {
+        return !hosts.topology().isRepairing()
+                && hosts.topology().isAbandoned(hosts.kernelOf(shard.listing(name, Reach.UNLIMITED)));
     }
 
     private Promise<Void> demolish(String name) {

@@ -129,6 +129,18 @@ class HeldOrdersAfterALossTest {
         client.await(client.create(name, Account.class, LEDGER.onKernel(1)).opening());
     }
 
+    @Test
+    void oneThatWasMovedToALostKernelIsNotListedThere() {
+        String name = namesInShard(1, 1).getFirst();
+        pause(true);
+        order(name, LEDGER.onKernel(4));
+        site.move(name, 7);
+
+        site.abandonTheSouth();
+
+        assertThat(listed()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 7})
     void aConstructorThatRefusesInAnotherKernelLeavesNoNameAndNoVat(int shard) {
