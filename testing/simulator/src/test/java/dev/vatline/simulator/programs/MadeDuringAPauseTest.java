@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A constructor is a turn, so a vat whose name is paused is not made until the resume. Nothing else waits for that. */
 class MadeDuringAPauseTest {
@@ -213,6 +214,22 @@ class MadeDuringAPauseTest {
         app.resume("acct/*");
 
         assertThat(app.client.await(account.add(0))).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its builder waits in a step of version 6", withExceptions = AssertionError.class)
+    void anOrderFromBeforeTheRaiseIsListedAfterIt() {
+        start(World.plan().clusterVersion(Versions.V6));
+        app.pause("acct/*");
+        var _ = app.client.create("acct/new", Account.class, opening(7));
+        app.world.run(SOON);
+        app.amend(new MetadataChange.Raise(Versions.V7, List.of(), List.of()));
+        app.world.run(SOON);
+
+        var listed = app.client.future(app.client.list("acct/", "", 10));
+        app.world.run(SOON);
+
+        assertThat(listed).isCompleted();
     }
 
     @ParameterizedTest
