@@ -27,6 +27,6 @@ A void word frees the vats that wait for it, and the objects that were slow thro
 
 **What is left.** If only the releasing packet is lost, a vat that already waits sits out that one wait, unless another call goes to the object.
 
-**Tests.** `HeldTimersTest`, where a timer of one second fired once in ten seconds without the fix, and `SlowObjectsTest`.
+**Tests.** `SlowedTimersTest`, where a timer of one second fired once in ten seconds without the fix, and `SlowObjectsTest`.
 
 Found by: an independent test on real processes, by a model.

@@ -36,6 +36,7 @@ class LightSendersTest {
         assertThat(operator.health().problems()).isEmpty();
         assertAllPaid(crowd, payments, SURGE.plusSeconds(2));
         assertThat(operator.health().waitingWork()).isEmpty();
+        assertThat(operator.health().problems()).isEmpty();
     }
 
     @Test

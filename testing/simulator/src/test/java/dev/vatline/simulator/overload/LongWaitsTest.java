@@ -22,6 +22,7 @@ class LongWaitsTest {
                 .anyMatch(line -> line.matches("calls wait long between kernels: [5-7] s for kernel 1\\. .*"));
         crowd.world.run(Duration.ofSeconds(5));
         assertThat(operator.health().waitingWork()).isEmpty();
+        assertThat(operator.health().problems()).isEmpty();
     }
 
     /** So few calls from each leave all the payers in the link's shared queue. */
@@ -43,6 +44,7 @@ class LongWaitsTest {
         crowd.world.run(Duration.ofSeconds(8));
 
         assertThat(operator.health().waitingWork()).isEmpty();
+        assertThat(operator.health().problems()).isEmpty();
         assertThat(crowd.world.kernel(0).workload(1).longestWait().orElseThrow().millis())
                 .isLessThan(1_000);
     }

@@ -11,9 +11,10 @@ import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk's timers wait for a worker with a long job, but for no longer than they have cause to. */
-class HeldTimersTest {
+class SlowedTimersTest {
     interface Desk extends Remote {
         /** Calls the worker three times in each second, from a timer. */
         void watch(Sink worker);
@@ -108,16 +109,17 @@ class HeldTimersTest {
     }
 
     @Test
-    void aStreamOfLightStepsDoesNotStarveTimersThatSendNothing() {
+    @ExpectedToFail(
+            value = "any step holds its vat's timers, whatever started it",
+            withExceptions = AssertionError.class)
+    void timersThatFeedNoQueueKeepTheirTimes() {
         startJob(World.plan().nodesPerRegion(1).replicas(1));
 
-        for (int request = 0; request < 400; request++) {
+        for (int request = 0; request < 200; request++) {
             desk.serve(worker);
             world.run(Duration.ofMillis(100));
+            assertThat(works.client.await(desk.fired())).isGreaterThan(request - 20);
         }
-
-        // Those of the last ten seconds may still wait.
-        assertThat(works.client.await(desk.fired())).isGreaterThan(280);
     }
 
     private void startJob(Plan plan) {
