@@ -18,7 +18,7 @@ The lead comes back after five minutes, and no sooner than 10 s after timers las
 A successor that is itself starved and behind passes the lead to the third region, or else back. Otherwise it keeps the lead through its own stalls.
 The first version [missed two kinds of starvation](../bugs/starved-leaders-that-timers-missed.md).
 
-No packet changes. A follower with no slack just calls itself usual where it would have said steady. So that this does not disturb [the succession](dealing-out-leaders.md), a leader that stops now ranks its steady and usual followers alike.
+No packet changes. A follower with no slack just calls itself usual where it would have said steady, [if its leader is in another region](../bugs/neighbour-no-longer-relieved.md). So that this does not disturb [the succession](dealing-out-leaders.md), a leader that stops now ranks its steady and usual followers alike.
 The handover already [sends nothing early](starting-over.md#a-leader-that-is-replaced-while-it-lives) from the moment that it holds its batches, so no neighbour starts over.
 
 ## The options

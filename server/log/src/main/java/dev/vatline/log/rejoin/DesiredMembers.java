@@ -237,10 +237,11 @@ public final class DesiredMembers {
         fitness = current;
     }
 
-    /** What it tells its leader. A replica of a spread group is steady only if it also has the time to lead. */
-    public Fitness offeredFitness() {
+    /** What it tells its leader. To one in another region, it is steady only if it also has the time to lead. */
+    public Fitness offeredFitness(int self, int leader) {
         Fitness own = fitness();
-        return own == Fitness.STEADY && !hasSlack.getAsBoolean() && spanRegions(members) ? Fitness.USUAL : own;
+        boolean isFar = leader != Replica.NOBODY && areApart(self, leader);
+        return own == Fitness.STEADY && isFar && !hasSlack.getAsBoolean() ? Fitness.USUAL : own;
     }
 
     /** Whether it leads, and its work has long been waiting. */
