@@ -82,7 +82,7 @@ public final class NodesCommand {
         ClusterMetadata metadata = change.operator.metadata();
         List<Integer> surplus = keepsKernels
                 ? List.of()
-                : metadata.kernelsTooManyWithout(name, new Health(change.operator.status())::busiestVatsCores);
+                : metadata.kernelsTooManyWithout(name, new Health(change.operator.status())::coresOf);
         change.operator.amend(new MetadataChange.Drain(name));
         if (!surplus.isEmpty()) {
             change.operator.amend(new MetadataChange.Retire(surplus, ""));

@@ -148,6 +148,7 @@ final class MadeUpCluster {
                 List.of(),
                 false,
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 

@@ -337,7 +337,8 @@ final class KernelStateMachine implements Kernel {
                 hosting.unanswered(limit),
                 hosting.moving.isActive(),
                 Optional.of(hosting.topics.lags()).filter(lags -> !lags.isEmpty()),
-                protocol.links.longestWait());
+                protocol.links.longestWait(),
+                Optional.of(hosting.meters.microsPerSecond()));
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.util.Optional;
  * @param movesVats whether a vat is leaving or arriving, or has just left
  * @param lags of its topics' subscribers. It is absent if there are none, as from release 0.5.0.
  * @param longestWait among its links. It is absent if no frame waits, as from release 0.6.0.
+ * @param microsPerSecond the time that all its vats and sessions have lately taken. It is absent from release 0.6.0.
  */
 public record Workload(
         int kernel,
@@ -22,7 +23,15 @@ public record Workload(
         List<Unanswered> unanswered,
         boolean movesVats,
         Optional<List<Lag>> lags,
-        Optional<LinkWait> longestWait) {
+        Optional<LinkWait> longestWait,
+        Optional<Long> microsPerSecond) {
+    /** The share of one core that its vats take. Release 0.6.0 tells only of the busiest. */
+    public double cores() {
+        return microsPerSecond
+                .map(micros -> micros / 1e6)
+                .orElseGet(() -> busiest.stream().mapToDouble(VatLoad::cores).sum());
+    }
+
     /**
      * How far a link is behind.
      *

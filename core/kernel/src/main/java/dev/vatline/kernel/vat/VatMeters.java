@@ -124,6 +124,13 @@ public final class VatMeters {
                 .toList();
     }
 
+    /** The time that all vats and sessions have taken. */
+    public long microsPerSecond() {
+        long nanos = earlier.values().stream().mapToLong(Meter::nanos).sum()
+                + present.values().stream().mapToLong(lane -> lane.nanos).sum();
+        return nanos / Math.max(1, nowMillis - earlierSinceMillis);
+    }
+
     /** It includes the calls that objects have set aside, because they are parked or slowed. */
     public List<Workload.Inbox> longestInboxes(int limit) {
         Map<Long, Long> waiting = new TreeMap<>();

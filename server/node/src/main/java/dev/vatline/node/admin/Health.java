@@ -2,7 +2,6 @@ package dev.vatline.node.admin;
 
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.Census;
-import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.Workload;
 import dev.vatline.kernel.Workload.LinkWait;
 import dev.vatline.kernel.turn.Lag;
@@ -440,14 +439,14 @@ public final class Health {
         return census == null ? 0 : census.vats();
     }
 
-    /** The share of a core that a kernel's few busiest vats take, or zero while it has no leader. */
-    public double busiestVatsCores(int kernel) {
+    /** The share of a core that a kernel's vats take. One that has no leader may be the busiest of all, and counts as that. */
+    public double coresOf(int kernel) {
         return reports.nodes().stream()
                 .flatMap(node -> node.activity().kernels().stream())
                 .filter(workload -> workload.kernel() == kernel)
-                .flatMap(workload -> workload.busiest().stream())
-                .mapToDouble(VatLoad::cores)
-                .sum();
+                .mapToDouble(Workload::cores)
+                .max()
+                .orElse(Double.POSITIVE_INFINITY);
     }
 
     private String describeRetirement(int kernel) {

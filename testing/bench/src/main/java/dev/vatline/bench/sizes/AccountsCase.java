@@ -91,7 +91,7 @@ final class AccountsCase {
         String name = cluster.nodes().getLast().name();
         try (Inspector operator = new Inspector(cluster.operatorOptions())) {
             List<Integer> surplus = operator.awaitMetadata(Results.PATIENCE, _ -> {})
-                    .kernelsTooManyWithout(name, operator.health()::busiestVatsCores);
+                    .kernelsTooManyWithout(name, operator.health()::coresOf);
             long vats = vatsOf(operator.health(), surplus);
             long startNanos = System.nanoTime();
             operator.amend(new MetadataChange.Drain(name));

@@ -86,8 +86,8 @@ class ReliefTest {
         world.run(ofSeconds(20));
 
         Operator operator = new Operator(world, "east");
-        assertThat(operator.health().busiestVatsCores(0)).isBetween(0.6, 0.8);
-        assertThat(operator.health().busiestVatsCores(1)).isLessThan(0.01);
+        assertThat(operator.health().coresOf(0)).isBetween(0.6, 0.8);
+        assertThat(operator.health().coresOf(1)).isLessThan(0.01);
 
         operator.amend(new MetadataChange.Retire(List.of(2), ""));
 
