@@ -249,6 +249,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A new leader of the map gave work back to slow machines](new-map-leader-forgot-slow-nodes.md)
 - [The balancer copied followers to relieve a thread that they did not run on](followers-copied-for-another-thread.md)
 - [A drain retired the lowest kernels into heirs that could be the busiest](drain-retired-into-the-busiest.md)
+- [A starved leader with heavy turns was never relieved](heavy-turns-never-counted-as-behind.md)
 - [A drain retired a kernel with many quiet vats, as if it were idle](drain-judged-by-the-top-vats.md)
 - [A neighbour no longer relieved a slow leader](neighbour-no-longer-relieved.md)
 - [The map went on without the raise of the cluster's version](map-lost-its-raise.md)

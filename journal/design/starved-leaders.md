@@ -6,7 +6,7 @@ The balancer could copy the kernel to a neighbour, but only from about 41%, and 
 
 ## The rule
 
-A kernel is **behind** while its loop is busy for over 98% of each second. The balancer uses the same measure. A spread one goes to another region, by the usual handover, when all of these hold.
+A kernel is **behind** while its loop is busy for over 98% of each second. The balancer uses that measure. For the handover, [a rest between heavy turns](../bugs/heavy-turns-never-counted-as-behind.md) counts as busy too, if work is waiting. A spread one goes to another region, by the usual handover, when all of these hold.
 
 | Condition | Why |
 |---|---|
@@ -41,7 +41,10 @@ A first draft with 75% had a slowest call of 1.4 s around the handover, and 280 
 ## What is left
 
 - **With no loops for followers,** as on two cores, busy nodes have no slack to offer, and a starved leader stays behind until the balancer moves it.
-- A kernel that rests between portions of heavy turns may never count as behind.
+- For the balancer, a kernel that rests between portions of heavy turns does not count as behind.
+- **A lead can go to a worse machine.** A loop that is busy for under 200 ms in a second counts as losing nothing, so a starved node with a quiet kernel offers to take over.
+  In an independent test on real processes, the lead left a machine that lost 55% for one that lost 81%, and then for the third region, in three runs of three. The worst call went from under 0.8 s to between 6 and 9 s.
+  Each machine on that round is then slow for five minutes. Taking a quiet second as no proof would stop idle, healthy nodes from relieving anybody. The thread's wait for a core, which Linux counts, might tell the two apart.
 - Where most machines are starved, few followers are steady, and most leads stay where they are.
 - Rivals that make no timer late are found out only by giving the lead back. That happens less and less often, and at last every 320 s.
 - A processor that is only slower, with no gaps, is left to the balancer.

@@ -79,6 +79,11 @@ public final class Portion {
         }
     }
 
+    /** Whether heavy work is in the rest after a portion, as {@link #hasRoom} last found. */
+    public boolean isResting() {
+        return phase != Phase.OPEN;
+    }
+
     /** Whether the open batch ends a portion, and so should be sealed. */
     public boolean isSpent() {
         return spentNanos >= sizeNanos;
