@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six spread kernels run ahead, on machines of four cores. Each keeps calling its neighbour, at a rate that nothing slows. */
 @Tag("long")
@@ -159,6 +160,22 @@ class StarvedLeaderTest {
         load.run(8);
 
         assertThat(load.terms()).containsOnly(1L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a quiet second counts as one that lost no time", withExceptions = AssertionError.class)
+    void noLeadGoesToAMachineThatIsStarvedWorseButHasLittleToDo() {
+        Load load = new Load(plan, 68, STARVED);
+        load.world.nodes().forEach(node -> node.host().processor().contend(0.8));
+        SimulatedNode home = load.world.leaderOf(STARVED);
+        home.host().processor().contend(0.4);
+
+        for (int second = 0; second < 8; second++) {
+            load.run(1);
+            assertThat(load.world.nodes())
+                    .filteredOn(node -> node.drivers().stream().anyMatch(driver -> driver.id() == STARVED))
+                    .isSubsetOf(home);
+        }
     }
 
     @Test
