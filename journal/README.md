@@ -71,6 +71,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Folders' ids](design/folder-ids.md) | Telling a node's own data folder from a bare mount point |
 | [Bounded steps](design/bounded-steps.md) | Each scan that could grow with the data, and its bound |
 | [Streams](design/streams.md) | Leaving answers at their homes, so that a delay makes no frame too large |
+| [Spreading a short backlog over all vats](design/short-backlogs.md) | Why popular vats take the whole of a short backlog, and a cure that was not kept |
 
 ### The log
 
@@ -165,6 +166,10 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Confirming the time for input](design/confirming-input.md) | Why clients' packets wait for the time, and not each batch or vat |
 | [The time of a cut](design/archive-time.md) | Naming, ordering and ageing cuts with no single machine's clock |
 | [Cluster version 7](design/version-seven.md) | Which forms wait for the raise, and why |
+| [Whole naps, and a thread for a leader's sockets](design/couriers.md) | Whole naps, and a second thread for sockets that gained on one machine and lost on 30 |
+| [Relieving a kernel that is behind, and no other](design/relieving-backlogs.md) | The balancer acts on a kernel's lag, and leaves alone one that has slack |
+| [One impatient gate held the whole cluster's timers](design/remembering-stalls.md) | One impatient gate held the whole cluster's timers |
+| [What goes early](design/what-goes-early.md) | Why running ahead cost a wide cluster so much, and three rules that keep trouble from spreading |
 
 ### Programs and clients
 
@@ -222,6 +227,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Lanes that nobody holds](design/lanes-that-nobody-holds.md) | Keeping a lane's order and its break, and the designs that were rejected |
 | [A request by name follows the creation that was sent before it](design/names-and-order.md) | Why only a request for a free name waits, and for what |
 | [Six rules for upgrades, pauses and rounds](design/rules-of-changes.md) | Six rules for upgrades, pauses and rounds, and where each is enforced |
+| [An `end` spares a vat that is created after it](design/ends-and-creations.md) | A logical clock that only ends and creations need |
 
 ### Checking
 
@@ -281,6 +287,9 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [Six hundred machines](measurements/six-hundred-machines.md) | What makes the tail among 120 and 600 machines, beside a bare relay |
 | [Costs of 0.5.0](measurements/costs-of-0.5.0.md) | Its fixes, timed against 0.4.0, and the check of its promises |
 | [What the fixes of 0.7.0 cost the main job](measurements/cost-of-the-fixes-in-0.7.md) | The dense peak beside 0.6.0: level processor time, and a longer tail |
+| [What a dense chain waits for](measurements/a-chains-waits.md) | What a dense chain waits for, step by step, and why syncs stalled after checkpoints |
+| [What a leader's thread does, and what could not be taken from it](measurements/the-leaders-thread.md) | What a leader's thread does, and what could not be taken from it |
+| [The tail in 0.7.0, on separate machines](measurements/the-tail-in-0.7.md) | The whole peak beside 0.6.0 and a bare relay, on machines that lose time, and what stands in the way |
 
 ## Bugs
 

@@ -8,13 +8,13 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | Mechanism | Pages |
 |---|---|
 | [Order, promises and cycles](#order-promises-and-cycles) | 37 |
-| [Flow control and fairness](#flow-control-and-fairness) | 17 |
+| [Flow control and fairness](#flow-control-and-fairness) | 19 |
 | [Bounded steps and memory](#bounded-steps-and-memory) | 33 |
 | [Quotas and full disks](#quotas-and-full-disks) | 15 |
 | [The log, elections and disks](#the-log-elections-and-disks) | 25 |
 | [Old and empty folders, and founding](#old-and-empty-folders-and-founding) | 28 |
 | [Overrides](#overrides) | 16 |
-| [The map, placement and drains](#the-map-placement-and-drains) | 24 |
+| [The map, placement and drains](#the-map-placement-and-drains) | 33 |
 | [Links between nodes](#links-between-nodes) | 7 |
 | [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 24 |
 | [Abandoning kernels](#abandoning-kernels) | 50 |
@@ -22,17 +22,17 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Rows and saved values](#rows-and-saved-values) | 23 |
 | [Isolation of programs](#isolation-of-programs) | 12 |
 | [Parked turns and unseen failures](#parked-turns-and-unseen-failures) | 26 |
-| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 64 |
+| [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 66 |
 | [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
 | [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
 | [Services, lanes and workers](#services-lanes-and-workers) | 40 |
 | [The web port and JavaScript](#the-web-port-and-javascript) | 24 |
-| [The directory](#the-directory) | 4 |
-| [Backups, exports and feeds](#backups-exports-and-feeds) | 33 |
+| [The directory](#the-directory) | 7 |
+| [Backups, exports and feeds](#backups-exports-and-feeds) | 34 |
 | [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 30 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
 | [Monitoring and diagnosis](#monitoring-and-diagnosis) | 9 |
-| [The tests themselves](#the-tests-themselves) | 10 |
+| [The tests themselves](#the-tests-themselves) | 11 |
 
 ## Order, promises and cycles
 
@@ -79,6 +79,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A line that had waited at the gate for two seconds then moved many times slower](old-line-at-the-gate-moved-slowly.md)
 - [A message over 32 MiB was refused alone, and the calls behind it ran](a-message-over-its-limit-left-a-gap.md)
 - [A narrow window doubled several times before any credit could close it](window-opens-ahead-of-its-credits.md)
+- [A notice of a slow object outlived its leader](a-notice-outlived-its-leader.md)
 - [A result that settled after it was passed escaped the hard cap](late-answers-uncounted.md)
 - [A session was cut for results that it had read](read-results-cut-a-session.md)
 - [A slowed client's worker was taken for dead](slowed-client-silenced-its-worker.md)
@@ -86,6 +87,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A surge went on for up to half a second, because none of its calls was sampled](other-frames-took-the-samples.md)
 - [After a long outage, a cluster that carried its load never caught up](no-recovery-after-a-long-outage.md)
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](backlog-of-a-vat-that-left.md)
+- [Backlogs did not reach the timers that fed them](backlogs-did-not-reach-their-timers.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
 - [Light senders were never slowed](light-senders-were-never-slowed.md)
 - [Near the hard cap, a call that sent nothing waited for minutes](whole-vat-paused-near-the-cap.md)
@@ -233,10 +235,17 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [`status` did not say why the map took no changes](status-hid-a-stuck-map.md)
 - [A change of `--reach` whose shard was lost left kernels with different reach](reach-of-a-lost-shard.md)
 - [A change whose program's shard was lost stayed half made](staged-jar-of-a-lost-shard.md)
+- [A drain retired a kernel with many quiet vats, as if it were idle](drain-judged-by-the-top-vats.md)
+- [A drain retired the lowest kernels into heirs that could be the busiest](drain-retired-into-the-busiest.md)
 - [A move of two replicas had no way back from another region](two-replicas-had-no-way-back.md)
+- [A neighbour no longer relieved a slow leader](neighbour-no-longer-relieved.md)
+- [A new leader of the map gave work back to slow machines](new-map-leader-forgot-slow-nodes.md)
 - [A node that only a lost map had added went on serving](forgotten-node-was-not-told.md)
 - [A node whose disk had failed could not be drained](failed-disk-could-not-be-drained.md)
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
+- [A starved leader with heavy turns was never relieved](heavy-turns-never-counted-as-behind.md)
+- [A starved machine kept its lead, however far behind it was](starved-leaders-that-timers-missed.md)
+- [After a power loss, the first node to be cleared took other nodes' leads](first-cleared-node-took-every-lead.md)
 - [After an outage, one cut link froze the map](cut-link-froze-the-map.md)
 - [An interrupted `nodes drain` never retired its surplus kernels](interrupted-drain-retired-nothing.md)
 - [An overtaken move could not go back, or to a region that it was leaving](overtaken-moves.md)
@@ -245,15 +254,11 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
 - [In two regions, the map could lose confirmed changes, and waited after a cut](map-in-two-regions-waits-after-a-cut.md)
 - [Repeating a finished `nodes drain` retired kernels that a later one had kept](repeated-drain-retired-kept-kernels.md)
-- [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
-- [A new leader of the map gave work back to slow machines](new-map-leader-forgot-slow-nodes.md)
 - [The balancer copied followers to relieve a thread that they did not run on](followers-copied-for-another-thread.md)
-- [A drain retired the lowest kernels into heirs that could be the busiest](drain-retired-into-the-busiest.md)
-- [A starved leader with heavy turns was never relieved](heavy-turns-never-counted-as-behind.md)
-- [A drain retired a kernel with many quiet vats, as if it were idle](drain-judged-by-the-top-vats.md)
-- [A neighbour no longer relieved a slow leader](neighbour-no-longer-relieved.md)
+- [The balancer copied replicas off nodes that were hardly busy](balancer-copied-off-idle-nodes.md)
 - [The map went on without the raise of the cluster's version](map-lost-its-raise.md)
 - [The only node of a second region could not be replaced](second-region-node-not-replaced.md)
+- [Two leaders shared a thread beside idle cores](two-leaders-shared-a-thread.md)
 - [Two moves at once gave one zone a kernel's majority](two-moves-gave-one-zone-a-majority.md)
 - [Under `spread`, a kernel that was kept stayed in its heir's region](kept-kernel-stayed-abroad.md)
 - [Under `spread`, a region could never be drained](spread-region-never-drained.md)
@@ -438,6 +443,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Upgrades and rollbacks of programs
 
+- [`abandon` lost a creation that waited in a pause, or undid its move](held-creation-was-lost.md)
 - [`node --check` did not name a program whose old objects would be parked](check-missed-programs-that-would-park.md)
 - [A constructor that only checks was taken for one that copies](checking-constructor-was-taken-to-copy.md)
 - [A constructor's loop over constants excused an empty table](constant-loop-excused-an-empty-table.md)
@@ -452,6 +458,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A loop with no round, and an anonymous class, got an empty table past the upgrade check](loops-and-inner-classes-passed-the-check.md)
 - [A map's keys could not be migrated from strings](map-keys-not-migrated.md)
 - [A move or an upgrade parked the first release's reordered `EnumSet`](move-parks-a-first-release-set.md)
+- [A paused creation was listed in a lost kernel just after `abandon`](lost-paused-creation-was-listed.md)
 - [A promise inside a result lost its identity after a migration](migrated-promise-lost-its-identity.md)
 - [A promise that settled before an upgrade reached the web unmigrated](old-result-reaches-the-web-unmigrated.md)
 - [A record that a constructor took as an `Object` was not migrated](constructors-argument-was-not-migrated.md)
@@ -657,6 +664,9 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A lookup passed the creation that caused it](lookup-passed-its-create.md)
 - [A payment by name passed the creation of its account](a-payment-by-name-passed-the-creation.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
+- [An `end` that waited in a cut ended a vat that was created ten seconds later](old-end-ended-an-unrelated-vat.md)
+- [An overtaken `end` took the answer of the `end` that cancelled a paused creation](overtaken-end-took-anothers-answer.md)
+- [An unanswered `end` ended a vat that another caller created after it](end-ended-a-later-vat.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
 
 ## Backups, exports and feeds
@@ -678,6 +688,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A store that hung or was slow stopped the archive, and blocked operators](store-that-hangs.md)
 - [A story listed a turn before its cause, and changed its values](stories-were-out-of-order.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
+- [After `abandon`, a story lacked turns and did not say so](a-story-hid-its-lost-turns.md)
 - [After a restore, a call that was on its way to a service got a new key](restored-call-got-a-new-key.md)
 - [After a restore, a call to a client got a new id, or was said not to have run](restore-misreported-calls-to-clients.md)
 - [After a restore, a pipelined payment was said not to have run](restored-pipeline-said-not-run.md)
@@ -752,6 +763,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A test failed by the order of a `Map.of`](a-test-went-by-the-order-of-a-map.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
+- [Preparing to stop a runaway turn could crash the JVM](stopper-crashed-the-jvm.md)
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
 - [The oracle excused calls that no cut or loss had touched](oracle-excused-too-much.md)
 - [The oracle took a promise that a waiting step carried as let go](oracle-missed-what-a-step-carries.md)
