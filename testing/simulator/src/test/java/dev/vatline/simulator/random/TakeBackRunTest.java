@@ -92,8 +92,6 @@ class TakeBackRunTest {
                 .findFirst()
                 .orElseThrow();
 
-        System.out.println(
-                "ABL " + rule + " " + seed + " " + symptom.apply(seed).lines().findFirst());
         assertThat(new Symptom().apply(seed)).isEmpty();
     }
 }
