@@ -41,8 +41,11 @@ public final class Worker {
     /** Less than this holds up no heartbeat for long, even on a slow link. */
     private static final int UPLOAD_BYTES = 16 << 10;
 
-    /** Enough for ten minutes behind a download. A service that is out of reach gets all of them later. */
-    private static final int MOST_UNANSWERED_BEATS = 2400;
+    /** Enough for half a minute in which nothing is committed. A service that is out of reach gets all of them later. */
+    private static final int MOST_UNANSWERED_BEATS = 120;
+
+    /** Enough for ten minutes. */
+    private static final int MOST_BEATS_BEHIND_A_DOWNLOAD = 2400;
 
     /** The service needs only one call that it still counts as this worker's. */
     private static final int MOST_VOUCHED_FOR = 64;
@@ -377,9 +380,9 @@ public final class Worker {
             exchangeIfDue();
         } else if (!isExchanging) {
             exchangeSoon();
-        } else if (isDownloading ? unansweredBeats < MOST_UNANSWERED_BEATS : unansweredBeats == 0 && !isIdle()) {
+        } else if (unansweredBeats < (isDownloading ? MOST_BEATS_BEHIND_A_DOWNLOAD : MOST_UNANSWERED_BEATS)) {
             // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind
-            // a download.
+            // a download or a slow commit, and the service goes on counting silence.
             unansweredBeats++;
             ask(() -> send(List.of(), 0), answer -> {
                 unansweredBeats--;
