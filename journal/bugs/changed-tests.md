@@ -844,3 +844,22 @@ The test left both sessions' kernels to the seed. With the writer's on kernel 1 
 
 It now puts both sessions on kernel 1. The calls, the room, the waits, the seed and the assertion are the same. It fails in ten seeds of ten, on
 5aeaba948 too, and is still expected to. It no longer has a neighbour whose session is apart from the writer's.
+
+## A check of fairness that began too soon
+
+`SharingRunsTest` failed for seed 22: one vat's calls seemed to wait for another's batch. The check gave those calls two seconds to reach the service. But the run also stalls one turn in 200 for some seconds, after the faults too,
+and here it stalled a kernel on their way for six. Once they had arrived, they took turns as promised. The first guess was that a move of the service held them, and waiting for the moves changed nothing.
+The check now waits until the service has the calls. Its seeds, faults and assertion are the same, and it still fails without `CallerRounds.attribute`.
+
+## A catch-up that has become slower, and is open
+
+`BusyClusterTest` gives a busy cluster 18 s to work off a cut of 15 s, after which no kernel may have 100 steps waiting. Seed 6 now has 104, and 30 a second later. This is the product's fault, and is not fixed.
+
+| Seeds 1 to 8 | The most steps waiting after 18 s |
+|---|---|
+| 2e2346e94 | 31, 31, 31, 32, 31, 32, 32, 32 |
+| 9b2ba52e4 | 31, 31, 31, 43, 31, 104, 94 (113 a second later), 31 |
+| The same, without 6784fc2c5 | 33, 31, 92, 31, 31, 31, 31, 31 |
+
+The suspect is [the wait that backlogs pass back to timers](backlogs-did-not-reach-their-timers.md), which was not taken out by itself. Undoing 6784fc2c5 or fd2511dec lets the six seeds pass, but only by chance, so both stay.
+Seed 6 is now a test of its own, with the same limits, and is expected to fail.

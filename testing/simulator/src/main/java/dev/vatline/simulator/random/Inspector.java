@@ -81,9 +81,11 @@ final class Inspector implements AutoCloseable {
 
     /** Every call in a service's backlog must be answered. */
     void drain(String service) {
-        demand(
-                () -> await(client.frontDesk().describeService(service)).waiting() == 0,
-                "the service " + service + " never answered all its calls");
+        demand(() -> waitingAt(service) == 0, "the service " + service + " never answered all its calls");
+    }
+
+    long waitingAt(String service) {
+        return await(client.frontDesk().describeService(service)).waiting();
     }
 
     /** Ends those that have survived. */

@@ -92,7 +92,7 @@ final class SharingTraffic implements Traffic {
             if (Excuses.of(scene.setting()).areAny()) {
                 checkAfterLosses(inspector);
             } else {
-                checkShares();
+                checkShares(inspector);
             }
             scene.close(rated);
             endAll(inspector);
@@ -139,7 +139,7 @@ final class SharingTraffic implements Traffic {
         });
     }
 
-    private void checkShares() {
+    private void checkShares(Inspector inspector) {
         while (orders.stream().filter(order -> !order.hasDeadline).count() < BATCH_CALLS) {
             order(vats.getFirst(), false);
         }
@@ -150,6 +150,10 @@ final class SharingTraffic implements Traffic {
         rated.await(vats.getLast().orders(), PATIENCE);
         awaitOutcomes(true, "NOT_RUN ServiceGaveUp");
         world.run(Duration.ofMillis(MOST_DEADLINE_MILLIS));
+        // Calls take turns only once they have reached the service, and a turn may stall a kernel on their way for
+        // seconds.
+        long due = orders.stream().filter(order -> !order.hasDeadline).count();
+        inspector.demand(() -> inspector.waitingAt(Sharer.SERVICE) >= due, "a call never reached a shared service");
 
         serve(admin);
         awaitOutcomes(false, Sharer.DONE);
