@@ -25,7 +25,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 66 |
 | [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
 | [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
-| [Services, lanes and workers](#services-lanes-and-workers) | 40 |
+| [Services, lanes and workers](#services-lanes-and-workers) | 41 |
 | [The web port and JavaScript](#the-web-port-and-javascript) | 24 |
 | [The directory](#the-directory) | 7 |
 | [Backups, exports and feeds](#backups-exports-and-feeds) | 34 |
@@ -610,6 +610,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A service kept a row for each resting call that 0.4.0 answered](rests-outlived-their-calls.md)
 - [A service's HTTP replies filled the heap of one node after another](service-replies-filled-the-heap.md)
 - [A settled promise of nothing was posted as a Java object's fields](service-posted-a-java-object.md)
+- [A stalled disk made a live worker seem dead](stalled-disk-silenced-a-worker.md)
 - [A stopped worker let a lane's later call pass an attempt that still ran](stopped-worker-let-later-calls-pass.md)
 - [A surviving service dropped a call, and made the next one](a-service-skipped-calls-after-a-loss.md)
 - [A worker ran more calls at once than its limit](worker-ran-past-its-limit.md)

@@ -12,7 +12,7 @@ Found by: an independent test on 30 separate machines.
 | **The node's own, then the idlest of the nodes that lead the most** | Chosen. The leads end even. |
 | Deal placed vats out among all kernels | Vats that were placed together would be parted. |
 
-**Fix.** The command judges a kernel by its busiest vats, which `status` already has. The map's leader takes the idlest heir, counting what earlier retirements will bring it. A kernel that is behind counts as a whole core.
+**Fix.** The command judges a kernel by [all its vats](drain-judged-by-the-top-vats.md). The map's leader takes the idlest heir, counting what earlier retirements will bring it. A kernel that is behind counts as a whole core.
 Loads within a twentieth of a core count as equal, so an idle cluster still deals its heirs out in turn.
 
 **Tests.** `RetiringByLoadTest`, and `ReliefTest.aRetiredKernelsHeir*`.

@@ -1,5 +1,7 @@
 # Where the main job's time goes
 
+[The tail in 0.7.0](the-tail-in-0.7.md) has the newest tables.
+
 ## The questions
 
 One machine carries half the peak, and its nodes share a disk and borrow each other's cores. It cannot answer these.
