@@ -86,6 +86,10 @@ Leads changed about a hundred times in those five minutes. Many came back after 
 **At full size the new build is much slower than 0.6.0, and that is open.** Twelve nodes that led no kernel each sent 18,000 to 66,000 packets a second, of about 75 bytes, where a usual node sends 3,000. That began with the load, grew for 40 s, and ended with the load.
 They sent 600,000 of the cluster's 2.1 million a second. On 30 machines, nodes that led nothing did no such thing. No build between 5aeaba948 and 9b2ba52e4 ran on this cluster, and nor did the relay.
 
+**The probable cause is that each of those nodes became the [funnel](../design/funnels.md) of much of its region.** This is from reading, and no packets were counted by kind. `Crowding.asked` agrees for any node that is twice as busy, and counts only the packets of its own kernels.
+So under even load every leader refuses, and a node that leads nothing accepts everybody. A crowd needs 48 senders, which 30 machines do not have. That code is 0.6.0's, so what is new may be only that slow machines are emptied, and those make the worst funnels. 0.6.0's run left no records to check that by.
+The fix to try is that a funnel remembers whom it has agreed to serve, and takes no more than a bounded share. Counting the packets that it relays would make funnels flap.
+
 Running ahead did not collapse, as it once [had](release-on-machines.md#495-machines-of-two-cores), but that storm hides what it costs.
 
 ## What each change gains by itself
