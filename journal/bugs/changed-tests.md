@@ -863,3 +863,5 @@ The check now waits until the service has the calls. Its seeds, faults and asser
 
 The suspect is [the wait that backlogs pass back to timers](backlogs-did-not-reach-their-timers.md), which was not taken out by itself. Undoing 6784fc2c5 or fd2511dec lets the six seeds pass, but only by chance, so both stay.
 Seed 6 is now a test of its own, with the same limits, and is expected to fail.
+
+An independent reading, by a model, found both weaker. A call's way to the shared service is no longer bounded by two seconds, so a real delay there would pass. And once seed 6 has failed, its payments are not checked.

@@ -92,6 +92,17 @@ The fix to try is that a funnel remembers whom it has agreed to serve, and takes
 
 Running ahead did not collapse, as it once [had](release-on-machines.md#495-machines-of-two-cores), but that storm hides what it costs.
 
+## On one machine
+
+The dense peak in the safe configuration ran in turn on a quiet machine, three times each. The host disturbed 0.6.0's first run. The two builds are level, and both miss the target of 650.
+
+| `far` | 5aeaba948 | c1a538077 |
+|---|---|---|
+| Typical, ms | 666, 657, 666 | 685, 656, 659 |
+| Slowest 1% | 932, 744, 719 | 799, 698, 736 |
+| Cores a node | 0.77, 0.74, 0.77 | 0.80, 0.75, 0.75 |
+| Bytes sent for a call | 596, 580, 576 | 648, 579, 572 |
+
 ## What each change gains by itself
 
 | Change | Its own measure |
