@@ -50,6 +50,7 @@ the baseline's 480 to 498, so it was raised to eight. That guess was not borne o
 
 - **That a threshold alone decides.** At four times the peak every node is past 2,000 packets a second, and all would relay for each
   other. So a neighbour agrees only for a node that is twice as busy as itself. Asking it again each second also finds a dead one.
+- **That a neighbour's own packets say how busy it is.** A node that led nothing [agreed for its whole region](../bugs/an-idle-node-was-everybodys-funnel.md). What it has promised now counts too.
 - **That the inbox grew because of the network.** A step was limited to 2 ms, and reading sockets was not limited at all. At the limit
   of its processor the loop took calls faster than it ran them. A step now lasts 50 µs for each packet read before it, up to 20 ms. This
   cause was inferred from the links' timely acknowledgments, and was not profiled.

@@ -32,6 +32,9 @@ public final class Crowding {
         public static final Threshold TINY = new Threshold(1, 1);
     }
 
+    /** This loop's promise to relay so many packets a second for a neighbour. */
+    private record Lease(int packets, long untilMillis) {}
+
     private final Loop loop;
     private final Self self;
     private final Channels channels;
@@ -41,6 +44,7 @@ public final class Crowding {
     /** Each funnel, and the seconds since it last agreed to be one. */
     private final Map<Integer, Integer> funnels = new TreeMap<>();
 
+    private final Map<Integer, Lease> leases = new HashMap<>();
     private final Map<Integer, Long> offeredMillis = new HashMap<>();
     private int packets;
     private int lastPackets;
@@ -89,9 +93,8 @@ public final class Crowding {
         boolean isCrowded = wanted > 0
                 ? 2 * packets >= threshold.packets
                 : packets >= threshold.packets && senders.cardinality() >= threshold.nodes;
-        wanted = isCrowded
-                ? Math.clamp(Math.max(wanted, packets / PeerPolicy.PACKETS_PER_FUNNEL), FEWEST_FUNNELS, MOST_FUNNELS)
-                : 0;
+        wanted = isCrowded ? Math.max(wanted, funnelsFor(packets)) : 0;
+        leases.values().removeIf(lease -> lease.untilMillis < loop.steadyMillis());
         funnels.replaceAll((_, seconds) -> seconds + 1);
         funnels.values().removeIf(seconds -> !isCrowded || seconds > PATIENCE_SECONDS);
         senders.clear();
@@ -103,9 +106,19 @@ public final class Crowding {
         }
     }
 
-    /** Agrees to be a funnel for a node that is at least twice as busy. */
+    /**
+     * Agrees to be a funnel for a node that is at least twice as busy. What this loop has promised to others counts against
+     * a newcomer, or one idle node would relay for its whole region. It does not count against a renewal, so that nobody is
+     * displaced.
+     */
     public void asked(Sender sender, PeerMessage.Enlist request) {
-        if (2L * lastPackets < request.packetsPerSecond()) {
+        int crowd = request.packetsPerSecond();
+        long promised = leases.containsKey(sender.node())
+                ? 0
+                : leases.values().stream().mapToLong(Lease::packets).sum();
+        if (2 * (lastPackets + promised) < crowd) {
+            long untilMillis = loop.steadyMillis() + PATIENCE_SECONDS * 1_000;
+            leases.put(sender.node(), new Lease(crowd / funnelsFor(crowd), untilMillis));
             sender.reply(new PeerMessage.Enlisted());
         }
     }
@@ -122,6 +135,10 @@ public final class Crowding {
 
     boolean isCrowded() {
         return wanted > 0;
+    }
+
+    private static int funnelsFor(int packets) {
+        return Math.clamp(packets / PeerPolicy.PACKETS_PER_FUNNEL, FEWEST_FUNNELS, MOST_FUNNELS);
     }
 
     private void enlist() {
