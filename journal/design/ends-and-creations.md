@@ -62,6 +62,25 @@ It needs cluster version 7, and `EndClock.stamp` is the only branch: before that
   A waiting `end` would discard that vat, so it does not wait.
 - An unanswered `end` can end a vat that is ordered less than three seconds after it, if nothing in the cluster links the two.
 - An `end` from a kernel whose time is behind can be refused just after any other `end`. One number cannot say which end a creation follows.
-- The heir of an abandoned shard has no stamps for the vats that it inherits. An `end` that waited through the whole `abandon` can end one of those.
+- The heir of an abandoned shard has lost its vats' stamps, so it [refuses the ends that waited for it](../bugs/an-end-outlived-its-shard.md).
+
+## An order that nothing links
+
+Ann sends `end` for a name through kernel A, and Bob has that account created through kernel B. Neither kernel hears from the other, and the creation reaches the shard first.
+By the kernels' own times, the `end` is sent half a second after the creation is confirmed.
+
+1. The clocks are right. Bob has told Ann by telephone that his account is to be closed.
+2. A's clock is 0.9 s ahead, and its link to the shard is 0.9 s slower. So Ann sent her `end` first, and meant an earlier vat or none.
+
+Each kernel has the same packets at the same readings of its own clock. The `end` must work in the first, and must be refused in the second. Two clocks that the cluster trusts can be two seconds apart, so no rule is right in both.
+
+| Attempt, on paper | Against it |
+|---|---|
+| Refuse in doubt: a creation raises the clock to two seconds ahead | Each `end` that follows a confirmed creation by under four seconds is refused if the news went outside the cluster, as between two web servers or two commands of a script. |
+| Hold each creation's answer for two seconds, so that the first history cannot happen | Every creation takes two seconds, and so must every call that is pipelined on it, since its result shows the vat too. |
+| An `end` first asks for the name's vat, and then ends that one | The question can wait in the same cut, and then finds the new vat. |
+| Have `end` name its vat by reference | That is sound, and a new request. An `end` by name keeps the pair. |
+
+The two requests overlap in time and nothing links them, so either order is one that a single directory could have given them. The third second comes only from [raising the clock once a second](../bugs/old-end-ended-an-unrelated-vat.md).
 
 **Checks.** `NamesAndOrderTest` crosses it with third parties, backlogs, moves, a pause, restarts, a restore and wrong clocks. `NamesStormTest` does so among faults. Both fail if kernels do not hear each other's clocks.

@@ -68,6 +68,10 @@ N could save that a batch is final before it answers, but on a majority that cos
 Calling an overridden kernel's missing batches final was tried. The first history then kept its call, and the second, `RunAheadTest.anOverriddenKernelGoesOn*`, lost the kernel.
 So N still undoes its turns, and K's leader logs a warning that names it. The override needs `--accept-data-loss`, and says this beforehand.
 
+Keeping N shut would only put the choice off. The three disks that could tell the histories apart are destroyed, so no wait brings any news. N would open on an operator's word, which is
+the consent that the override has already had, and all of N's vats would be down until then. A mark that a second replica has synced before the answer does end the case, but under
+`spread` that replica is in another region. That is what `run_ahead = false` buys.
+
 ## A destroyed region, or a lone replica's disk
 
 The west is cut off, confirms a call, and is destroyed.

@@ -39,7 +39,8 @@ public final class EndClock {
         value = row == null ? NONE : Decoder.whole(row, Decoder::amount);
     }
 
-    long value() {
+    /** No creation that has led to anything in this kernel has a higher stamp. */
+    public long value() {
         return value;
     }
 

@@ -67,6 +67,11 @@ public interface Delivery {
         return 0;
     }
 
+    /** For a host alone: the highest such stamp that its kernel has given or heard of. */
+    default long latestStamp() {
+        return 0;
+    }
+
     /** For a host alone: whether a request from its own kernel that may change a name waits at the gate. */
     default boolean isChangeAtGate(String name) {
         return false;

@@ -375,6 +375,11 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
+    public long latestStamp() {
+        return turns.protocol.endClock.value();
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return turns.protocol.namedRequests.isChangeWaiting(name);
     }

@@ -195,6 +195,7 @@ record Relisting(
         }
         boolean isRivalLost = rival != null && hosts.topology().isAbandoned(hosts.kernelOf(rival));
         if (rival == null || (isRivalLost && !Names.isPromise(hosts.nameOf(rival.root())))) {
+            shard.stamped().inherit(name);
             shard.vats().put(name, listing);
         } else if (shard.held().isNameOf(name, vat)) {
             if (isRivalLost) {

@@ -25,10 +25,19 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
     @Override
     public Remote registerStamped(
             Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp) {
-        if (stamp != EndClock.NONE && !shard.vats().containsKey(order.name())) {
-            stamps.put(order.name(), stamp);
-        }
+        stampIfFree(order.name(), stamp);
         return shard.registerNow(order, mayExist, reach, beside);
+    }
+
+    /** A vat is about to be listed whose stamp was lost with its shard. The news of it has brought a clock that is no lower. */
+    void inherit(String name) {
+        stampIfFree(name, shard.hosts().scope().delivery().latestStamp());
+    }
+
+    private void stampIfFree(String name, long stamp) {
+        if (stamp != EndClock.NONE && !shard.vats().containsKey(name)) {
+            stamps.put(name, stamp);
+        }
     }
 
     @Override

@@ -154,6 +154,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public long latestStamp() {
+        return kernel.latestStamp();
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return read(() -> kernel.isChangeAtGate(name));
     }

@@ -365,6 +365,25 @@ class NamesAndOrderTest {
         next.await(next.end(account));
     }
 
+    /** The end reaches its host only after the shard has been given up, and so goes to the heir. */
+    @Test
+    void anEndThatWaitsThroughTheLossOfItsShardSparesALaterVat() {
+        move("bank", OTHER);
+        client.await(bank.deposit());
+        drop(OTHER, BANK);
+        List<Promise<Void>> results = client.await(bank.endThenReopen(0, account, List.of(payer)));
+        client.await(results.getLast());
+        client.await(client.frontDesk().move(Move.to(account, 3, Move.Authority.FORCED)));
+        world.leaderOf(SHARD).destroy();
+        world.run(Duration.ofSeconds(30));
+        amend(new MetadataChange.Abandon(List.of(SHARD), ""));
+        world.heal();
+
+        new SimulatedSalvage(world, "east").start().run(false);
+
+        assertSpared(results);
+    }
+
     /** The creator's kernel hears nothing of the end. */
     @ParameterizedTest
     @ValueSource(ints = {4, 10})

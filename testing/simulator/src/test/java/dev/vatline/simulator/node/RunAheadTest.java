@@ -42,6 +42,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three kernels of the west run ahead of their commits, for a client in the east. */
 class RunAheadTest {
@@ -519,6 +520,17 @@ class RunAheadTest {
                         _ -> world.leaderOf(5).destroy()))
                 .isZero();
         assertThat(world.leaderOf(5).name()).isEqualTo("east-2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no disk that is left says that the batch was final", withExceptions = AssertionError.class)
+    void anOverrideUndoesNoConfirmedCallOfANeighbourThatLostItsLeaderAndItsPower() {
+        assertThat(visitsLostAtANeighbour("south-1", SimulatedNode::losePower, neighbours -> {
+                    world.leaderOf(5).destroy();
+                    neighbours.forEach(SimulatedNode::losePower);
+                    neighbours.forEach(SimulatedNode::restart);
+                }))
+                .isZero();
     }
 
     @Test
