@@ -1,16 +1,11 @@
 package dev.vatline.cli.programs;
 
-import dev.vatline.api.Failure;
 import dev.vatline.cli.admin.Columns;
 import dev.vatline.client.Client;
 import dev.vatline.values.directory.FrontDesk.Subscription;
-import dev.vatline.values.service.ServicePolicy;
-import dev.vatline.values.topic.Subscriber;
-import dev.vatline.values.topic.TopicNames;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -47,24 +42,8 @@ public final class TopicsCommand extends Connected {
 
         @Override
         void run(Client client) {
-            TopicNames.check(topic);
-            if (!service.equals(Subscriber.DISCARD) && !exists(client)) {
-                await(client, client.frontDesk().createService(service, ServicePolicy.DEFAULT, Optional.empty()));
-            }
-            await(client, client.frontDesk().changeSubscriber(topic, service, true));
+            new Subscribing(client, promise -> await(client, promise)).subscribe(topic, service);
             print(new Subscription(topic, service), service + " reads " + topic + ".");
-        }
-
-        private boolean exists(Client client) {
-            try {
-                var _ = await(client, client.frontDesk().describeService(service));
-                return true;
-            } catch (Failure failure) {
-                if (failure.type().equals("NoSuchService")) {
-                    return false;
-                }
-                throw failure;
-            }
         }
     }
 
