@@ -13,6 +13,9 @@
 | Ten minutes' worth, as [behind a download](download-silenced-a-worker.md) | Not built. A service that was out of reach would get 2,400 from each worker. |
 | Count only ticks that are committed | Not built. It would have no limit and would help older clients, but a turn does not know what is committed. |
 
-**What is left.** An answer that takes over half a minute still ends the attempt, as when every sync takes 20 s. Workers of older releases behave as before.
+**Longer stalls.** An answer that took over half a minute still ended the attempt, as with one sync of 45 s, or when every sync took 20 s. So the last heartbeat now says that its worker falls silent, and the service
+excuses that worker for one attempt timeout. Its next exchange ends the excuse. This needs no cluster version, since an older service ignores a notice that it does not know.
+
+**Cost.** If a worker dies after half a minute without answers, and before it gets one, its calls wait for the attempt timeout in place of 1.5 s. Workers of older releases behave as before.
 
 **Test.** `StalledDisksTest`

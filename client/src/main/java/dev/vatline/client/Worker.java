@@ -41,7 +41,7 @@ public final class Worker {
     /** Less than this holds up no heartbeat for long, even on a slow link. */
     private static final int UPLOAD_BYTES = 16 << 10;
 
-    /** Enough for half a minute in which nothing is committed. A service that is out of reach gets all of them later. */
+    /** A service that is out of reach gets all of them later. The last one asks it to excuse the silence that follows. */
     private static final int MOST_UNANSWERED_BEATS = 120;
 
     /** Enough for ten minutes. */
@@ -286,7 +286,7 @@ public final class Worker {
     }
 
     private Promise<Batch> send(List<Report> reports, int room) {
-        caller.isHeartbeat = reports.isEmpty();
+        caller.isHeartbeat = reports.isEmpty() || Notice.FALLS_SILENT.isIn(reports);
         try {
             return Objects.requireNonNull(desk)
                     .exchange(
@@ -384,7 +384,9 @@ public final class Worker {
             // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind
             // a download or a slow commit, and the service goes on counting silence.
             unansweredBeats++;
-            ask(() -> send(List.of(), 0), answer -> {
+            List<Report> notices =
+                    unansweredBeats < MOST_UNANSWERED_BEATS ? List.of() : List.of(Notice.FALLS_SILENT.about(1));
+            ask(() -> send(notices, 0), answer -> {
                 unansweredBeats--;
                 take(answer.get());
             });

@@ -384,12 +384,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                     "the service's calls go to " + (posts ? "Java workers" : "an HTTP address"),
                     "service " + vatName()));
         }
-        boolean onlyReads =
-                reports.stream().anyMatch(report -> Notice.in(report).orElse(null) == Notice.ONLY_READS);
+        boolean onlyReads = Notice.ONLY_READS.isIn(reports);
         int most = Math.min(room, freePlaces());
         List<Job> jobs = handOut(worker, onlyReads ? readyBatches(most) : nextReady(most));
         if (isAnyAttemptRunning()) {
-            silentTicks.put(worker, 0);
+            silentTicks.put(worker, Notice.FALLS_SILENT.isIn(reports) ? -excusedTicks() : 0);
             if (!ticksQuickly) {
                 tickAfter(TICK_MILLIS);
             }
@@ -399,6 +398,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             return Promise.of(new Batch(policy, jobs, Optional.empty()));
         }
         return Promise.of(new Batch(policy, jobs, Optional.of(promiseOfWork())));
+    }
+
+    /** Ticks run ahead of commits, so they go on while a worker's answers wait. Its attempts have their whole time. */
+    private int excusedTicks() {
+        return (int) Math.min(policy.timeout().toMillis() / TICK_MILLIS, Integer.MAX_VALUE);
     }
 
     private Promise<Void> promiseOfWork() {
@@ -605,9 +609,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             }
             case IS_ALIVE -> {
                 Optional.ofNullable(running.get(number)).map(Head::worker).ifPresent(workers::add);
-                workers.forEach(holder -> silentTicks.put(holder, 0));
+                workers.forEach(holder -> silentTicks.merge(holder, 0, Math::min));
             }
-            case ONLY_READS -> {}
+            case ONLY_READS, FALLS_SILENT -> {}
             case HAS_ENDED -> {
                 if (workers.remove(Long.valueOf(worker))) {
                     setOverruns(number, workers);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +29,7 @@ class StalledDisksTest {
     private int attempts;
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 8, 20})
+    @ValueSource(ints = {3, 8, 20, 45, 90})
     void aWorkerKeepsItsCall(int seconds) {
         callTheBank();
         serve();
@@ -36,9 +38,9 @@ class StalledDisksTest {
         assertThatTheFirstAttemptAnswers();
     }
 
-    /** An answer can wait for two syncs, and heartbeats last for half a minute. */
+    /** An answer can wait for two syncs. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 8, 14})
+    @ValueSource(ints = {3, 8, 14, 20})
     void aWorkerKeepsACallThatIsStillOnItsWayToIt(int seconds) {
         callTheBank();
         // Each step of the worker's start is slow, and the last of them hands the call out.
@@ -47,6 +49,22 @@ class StalledDisksTest {
         world.runUntil(() -> attempts == 1, PATIENCE);
         world.nodes().forEach(node -> node.delaySyncs(Duration.ZERO));
         assertThatTheFirstAttemptAnswers();
+    }
+
+    @Test
+    void aWorkerThatDiesAfterALongStallLosesItsCallAtOnce() {
+        callTheBank();
+        SimulatedClient worker = world.clientProcess("worker", "east", options -> options);
+        serve(worker.client());
+        world.runUntil(() -> attempts == 1);
+        stallFor(45);
+        world.run(Duration.ofMinutes(1));
+        assertThat(paid.isSettled()).isFalse();
+
+        worker.crash();
+        world.run(Duration.ofSeconds(3));
+
+        assertThat(paid.failure().orElseThrow()).hasMessageContaining("its worker's silence");
     }
 
     private void callTheBank() {
@@ -58,9 +76,13 @@ class StalledDisksTest {
     }
 
     private void serve() {
-        client.serve("bank", Bank.class, () -> {
+        serve(client);
+    }
+
+    private void serve(Client worker) {
+        worker.serve("bank", Bank.class, () -> {
             attempts++;
-            return client.promise(reply);
+            return worker.promise(reply);
         });
     }
 
