@@ -14,9 +14,14 @@
 
 **Fix.** `Conduct` adds those steps to the constructor's work, so a migration or a vouch must answer for them.
 
-**Left.** A call through a remote interface is not followed. Any client or program may call that method again, so no jar says that it runs only once. For the same
-reason a trial's check cannot see a call that another program makes from what one version has told it.
+**Calls.** At first a call through a remote interface was not followed, since any client may call that method again. But that does not give old objects the
+work. `SetUpMessages` now treats a call like a step, if no method or step of the program sends it. Its steps count as the sender's work. To count them as the
+receiver's was rejected: one migration of a bank would then answer for a timer that `register` starts for each account. If the receiver's migration does start the
+work, the deployer vouches.
 
-**Test.** `ConstructorWorkTest.aTimerThatIsAddedToAStep*`. `aTimerThatIsAddedToAMethod*` shows what is left, and is expected to fail.
+**Left.** Work in a branch of such a step or call is not counted, and nor are its calls. A trial's check cannot see a call that another program makes from what one
+version has told it.
+
+**Test.** `ConstructorWorkTest.aTimerThatIsAddedTo*`. `aTimerInABranch*` shows what is left, and is expected to fail.
 
 Found by: a reading of the manual.
