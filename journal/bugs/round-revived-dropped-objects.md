@@ -21,7 +21,16 @@ object in the round's vats.
 way to each cut, and was repeated only if a leader had changed. The command now prints the name first, and repeats the search until its timeout. Skipping the search
 when no class has a migration would need a new request. So `--no-search` lets an operator run a round during a long backup, with a kernel down, or with a `deploy` token.
 
-**Left.** A search takes every object of a moving vat for alive, so a cycle in a vat that moves during the search can still be migrated.
+**Moving vats.** A search takes all that a moving vat has or holds for alive, since its rows can be in two kernels. So a cycle in a vat that moved during
+the search was still migrated. That was found by reading, and then shown in the simulator.
+
+| Option | Verdict |
+|---|---|
+| Search until no vat moves | A large cluster always has some move, so rounds would be refused. |
+| Search until no vat has moved in every search | It misses a cycle that spans two vats, of which each moves in another search. |
+| Mark what is alive only because of a move, and search until each of the round's vats has once had no such object | Chosen. It needs no new fact from the kernels, and an unrelated move costs nothing. |
+
+**Left.** By reading, rows that a moving vat changed in its last moment can be in neither kernel at the cut. A cycle that only they hold, in another vat, then counts as alive.
 
 **Test.** `DroppedObjectsInRoundsTest`.
 

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Key;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
@@ -17,6 +18,9 @@ public final class ObjectGraph {
     private static final long ALIVE = 1;
     private static final long FREED_BY_COUNTS = 2;
     private static final long GROUPED = 3;
+
+    /** Taken for alive, since a moving vat's rows can be in two kernels at once, and then explain no count. */
+    private static final long DOUBTED = 4;
 
     private final Longs.Pages pages;
 
@@ -60,7 +64,7 @@ public final class ObjectGraph {
                 long node = node(object);
                 unexplainedWeights.add(node, count);
                 if (vats.get(node) != Names.NONE) {
-                    roots.push(node);
+                    movingVats.add(vat);
                 }
                 vats.set(node, vat);
                 kernels.set(node, kernel);
@@ -111,6 +115,14 @@ public final class ObjectGraph {
                 .forEach(node -> found.accept((int) kernels.get(node), nameOf(node)));
     }
 
+    /** Follows {@link #findGarbage}, with the vats in which it may have missed some, because of a move. */
+    public Set<Long> doubtedVats() {
+        Set<Long> doubted = new TreeSet<>(movingVats);
+        graph.nodes().filter(node -> marks.get(node) == DOUBTED).map(vats::get).forEach(doubted::add);
+        doubted.remove(Names.NONE);
+        return doubted;
+    }
+
     public long vatOf(long object) {
         return vats.get(node(object));
     }
@@ -121,20 +133,30 @@ public final class ObjectGraph {
     }
 
     private void markAlive() {
+        Longs isInMove = new Longs(pages);
+        graph.nodes().filter(node -> movingVats.contains(vats.get(node))).forEach(node -> isInMove.set(node, 1));
+        entries.nodes().forEach(entry -> {
+            long node = node(entries.keyOf(entry).minor());
+            if (movingVats.contains(entries.keyOf(entry).major())) {
+                isInMove.set(node, 1);
+            } else if (unexplainedMentions.get(entry) != 0) {
+                roots.push(node);
+            }
+        });
         graph.nodes()
-                .filter(node -> !Names.isPromise(nameOf(node)))
-                .filter(node -> unexplainedWeights.get(node) != 0
-                        || vats.get(node) == Names.NONE
-                        || movingVats.contains(vats.get(node)))
+                .filter(node -> !Names.isPromise(nameOf(node)) && isInMove.get(node) == 0)
+                .filter(node -> unexplainedWeights.get(node) != 0 || vats.get(node) == Names.NONE)
                 .forEach(roots::push);
-        entries.nodes()
-                .filter(entry -> unexplainedMentions.get(entry) != 0
-                        || movingVats.contains(entries.keyOf(entry).major()))
-                .forEach(entry -> roots.push(node(entries.keyOf(entry).minor())));
+        markFromRoots(ALIVE);
+        graph.nodes().filter(node -> isInMove.get(node) != 0).forEach(roots::push);
+        markFromRoots(DOUBTED);
+    }
+
+    private void markFromRoots(long mark) {
         while (roots.size() > 0) {
             long node = roots.pop();
             if (isUnmarked(node)) {
-                marks.set(node, ALIVE);
+                marks.set(node, mark);
                 heldBy(node).forEach(roots::push);
             }
         }

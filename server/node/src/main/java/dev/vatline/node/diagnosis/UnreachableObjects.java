@@ -5,6 +5,7 @@ import dev.vatline.kernel.examine.Finding;
 import dev.vatline.kernel.examine.Longs;
 import dev.vatline.runtime.Grant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -15,18 +16,29 @@ public final class UnreachableObjects {
 
     /**
      * Empties every object that nothing can reach, and that holds any other. A token that may not do so passes only if no cycle holds
-     * an object in the round's vats.
+     * an object in the round's vats. A search cannot judge what a moving vat has or holds, so it is repeated until each of the round's
+     * vats has been judged once.
      *
      * @param vats a name, or a prefix that ends in a star
-     * @param waitsToRetry follows a search that gave way to another cut. It waits a little, or returns false to give up.
+     * @param waitsToRetry follows a search that gave way to another cut, or met a move. It waits a little, or returns false to give up.
      * @throws IllegalStateException if some may be left there
      */
     public static void collectBeforeRound(
             Probe probe, Cycles.Search search, String vats, BooleanSupplier waitsToRetry) {
+        Set<Long> doubted = null;
         for (long random = search.random(); ; random++) {
             try {
-                collect(probe, new Cycles.Search(random, search.heapBytes(), search.folder()), vats);
-                return;
+                Set<Long> now = collect(probe, new Cycles.Search(random, search.heapBytes(), search.folder()), vats);
+                now.retainAll(Objects.requireNonNullElse(doubted, now));
+                now.removeIf(vat -> !mayMatch(probe, vat, vats));
+                doubted = now;
+                if (doubted.isEmpty()) {
+                    return;
+                } else if (!waitsToRetry.getAsBoolean()) {
+                    throw new IllegalStateException(
+                            "vats have been moving during each search, so it is not known which objects of "
+                                    + doubted.size() + " of this round's vats can still be reached: repeat this");
+                }
             } catch (GraphCut.GaveWay failure) {
                 if (!waitsToRetry.getAsBoolean()) {
                     throw failure;
@@ -35,7 +47,13 @@ public final class UnreachableObjects {
         }
     }
 
-    private static void collect(Probe probe, Cycles.Search search, String vats) {
+    private static boolean mayMatch(Probe probe, long id, String vats) {
+        Fact.Hosted vat = probe.vat(id);
+        return vat == null || Grant.matches(List.of(vats), vat.name());
+    }
+
+    /** Returns the vats that it could not judge. */
+    private static Set<Long> collect(Probe probe, Cycles.Search search, String vats) {
         try (GraphCut cut = GraphCut.read(probe, search)) {
             if (!probe.silentKernels().isEmpty()) {
                 throw new IllegalStateException("kernels " + probe.silentKernels()
@@ -57,8 +75,7 @@ public final class UnreachableObjects {
                     holders.add(cut.graph.vatOf(findings.get(index)));
                 }
                 for (long holder : holders) {
-                    Fact.Hosted vat = probe.vat(holder);
-                    if (vat == null || Grant.matches(List.of(vats), vat.name())) {
+                    if (mayMatch(probe, holder, vats)) {
                         throw new IllegalStateException(
                                 "a migration could revive objects that only cycles hold, and those could not be collected: "
                                         + refusal.getMessage()
@@ -67,6 +84,7 @@ public final class UnreachableObjects {
                     }
                 }
             }
+            return cut.graph.doubtedVats();
         }
     }
 }

@@ -18,6 +18,7 @@ import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Role;
 import dev.vatline.simulator.Rounds;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,6 +122,22 @@ class DroppedObjectsInRoundsTest {
 
         assertThat(retries).isPositive();
         assertThat(paid()).isEqualTo("kept");
+    }
+
+    @Test
+    void aCycleInAVatThatMovesDuringTheSearchIsNotMigrated() {
+        app.client.await(bank.open("large", 20_000, true));
+        bank.cancel("large");
+        cancelACycle();
+        upgrade();
+        var move = app.client.frontDesk().move(Move.to("bank", 1, Move.Authority.FORCED));
+
+        collect(app.world.operator("east"), "bank");
+        app.client.await(move);
+        migrate();
+
+        assertThat(paid()).isEqualTo("kept");
+        assertThat(retries).isPositive();
     }
 
     private void cancelACycle() {
