@@ -65,9 +65,7 @@ The whole fall in rate was not reproduced, since the simulator's turns take a fi
 
 - Clients have no timers, so light clients are still slowed only to 64 KiB a second each. So is a step that sends over 16 KiB past its window, since a slowed object must hold up no other's timers.
   `LightSendersTest.theExcessStaysWithLightClients` is expected to fail.
-- A step that a request started holds its vat's timers too, though they may feed nothing. Beside another vat's long job, they were 10 s late at 10 requests a second, and 14 to 16 s late at 300.
-  Holding only after a timer's own step would miss a timer that calls through `later()` or after an answer, and a step does not record what it descends from. Neither was built.
-  `SlowedTimersTest.timersThatFeedNoQueueKeepTheirTimes` is expected to fail.
+- Any step held all of its vat's timers, until [a later fix](a-backlog-held-timers-that-fed-nothing.md).
 - The bound is a few turns' calls for each sender. It fails if one turn a minute from each is more than the kernel takes.
 
 **Tests.** `LightSendersTest`, `LongWaitsTest`, `SlowObjectsTest`, `LongInboxesTest`, `SendQueueTest`, `StuckFramesTest` and `TimerLinesTest`.

@@ -105,21 +105,13 @@ public record Scheduler(
         switch (alarm.kind()) {
             case NOTICE -> {
                 if (Names.kind(alarm.id()) != Names.Kind.OBJECT) {
-                    boolean isSlowed = timerDelayMillis(alarm.vat()) > 0;
-                    continuations.timers.ring(alarm, isSlowed ? Timers.NONE : lastTimerMillis(alarm.vat()));
+                    continuations.timers.ring(alarm, lastTimerMillis(alarm.vat()));
                 } else if (!moves.isAwaited(alarm.vat()) && vats.isOpen(alarm.vat())) {
                     TimeWaits.coverNextNotice(vats.edit(alarm.vat()));
                     vats.notice(alarm.vat(), alarm.id());
                 }
             }
-            case LINE -> {
-                long delayMillis = timerDelayMillis(alarm.vat());
-                if (delayMillis > 0) {
-                    continuations.timers.postponeLine(alarm, delayMillis);
-                } else {
-                    continuations.timers.ringLine(alarm, lastTimerMillis(alarm.vat()));
-                }
-            }
+            case LINE -> continuations.timers.ringLine(alarm, lastTimerMillis(alarm.vat()));
             case SESSION -> sessions.expire(alarm.vat(), alarm.detail());
             case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
@@ -141,12 +133,6 @@ public record Scheduler(
             case WATCHES -> protocol.spareWatches.ring(alarm);
             case CONNECTION -> protocol.connections.ring(alarm);
         }
-    }
-
-    /** How long a vat's timers must wait for a link. Those of hosts and sessions only end things, and start no work. */
-    private long timerDelayMillis(long vat) {
-        long millis = protocol.links.timerDelayMillis(vat);
-        return millis == 0 || Names.isSystemVat(vat) || vats.isSession(vat) ? 0 : millis;
     }
 
     /** The deadline up to which a vat's timers may fire. */

@@ -9,8 +9,8 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the wait for a long queue back to whatever feeds it. A step that sends into one holds its vat's timers. A call
- * that does so makes its object {@linkplain SlowObjects slow}, which passes the wait on to that object's callers.
+ * Passes the wait for a long queue back to whatever feeds it. A turn that sends into one holds the timers of the object whose
+ * timer led to it. Any other such turn makes its object {@linkplain SlowObjects slow}, which passes the wait on to that object's callers.
  */
 public final class Backpressure {
     private static final long NO_CALL = -1;
@@ -18,7 +18,7 @@ public final class Backpressure {
     /** With no wait, overdue timers would fire at full speed whenever a crowded link's queue was young. */
     private static final long LEAST_LINK_MILLIS = 50;
 
-    final SlowedSenders senders = new SlowedSenders();
+    private final SlowedSenders senders = new SlowedSenders();
     final SlowObjects objects;
 
     private final LongSupplier steadyMillis;
@@ -66,15 +66,15 @@ public final class Backpressure {
         }
     }
 
-    /** Follows a turn that a call or an answer has started. A host works for everyone, so it passes nothing on. */
+    /** Follows a turn that no timer has led to. A host works for everyone, so it passes nothing on. */
     public void slowCallers(long object) {
         if (turnWaitMillis != NO_CALL && !Names.isHost(object)) {
             objects.put(object, turnWaitMillis, longestQueue, steadyMillis.getAsLong());
         }
     }
 
-    /** Follows a step. Later word on the object that it called changes the wait. */
-    public void slowTimers(long vat) {
+    /** Follows a step that an object's timer has led to, at its vat's time. Later word on what it called changes the wait. */
+    public void slowTimers(long object, long vatMillis) {
         if (slowCalls == 0) {
             return;
         }
@@ -84,7 +84,12 @@ public final class Backpressure {
         LongUnaryOperator leftMillisAt = nowMillis -> isOnLink != null && isOnLink.test(nowMillis)
                 ? Long.MAX_VALUE
                 : slow == null ? 0 : sinceMillis + slow.waitMillis - nowMillis;
-        senders.add(vat, slowCalls, leftMillisAt, sinceMillis);
+        senders.add(object, vatMillis, slowCalls, leftMillisAt, sinceMillis);
+    }
+
+    /** See {@link SlowedSenders#delayMillis}. */
+    public long timerDelayMillis(long object, long setMillis) {
+        return senders.delayMillis(object, setMillis, steadyMillis.getAsLong());
     }
 
     /** Forgets the calls so far, which were another step's. */

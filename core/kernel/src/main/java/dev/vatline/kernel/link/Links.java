@@ -446,11 +446,6 @@ public final class Links {
         return !backlogged.isEmpty();
     }
 
-    /** See {@link SlowedSenders#delayMillis}. */
-    public long timerDelayMillis(long vat) {
-        return backpressure.senders.delayMillis(vat, nowMillis);
-    }
-
     /** The size of the sealed frames that a kernel has not acknowledged. */
     public long backlogBytes(int receiver) {
         return receiver == self || isClosed(receiver)

@@ -137,9 +137,9 @@ final class SlowObjects {
             if (slow.teller != HERE && slow.waitMillis > 0 && !isUpheld(slow, nowMillis)) {
                 slow.waitMillis = 0;
             }
-            long leftMillis = slow.waitMillis - (nowMillis - slow.foundMillis);
-            long waitMillis = slow.queue == null || leftMillis < REVIEW_MILLIS ? leftMillis : slow.queue.getAsLong();
-            if (leftMillis > 0 && waitMillis < leftMillis / 2) {
+            // A caller's wait runs from its own call, so it can outlast the wait that was found.
+            long waitMillis = slow.queue == null || slow.waitMillis == 0 ? slow.waitMillis : slow.queue.getAsLong();
+            if (waitMillis < slow.waitMillis / 2) {
                 slow.waitMillis = waitMillis;
                 slow.foundMillis = nowMillis;
                 tell(object, slow, slow.callers);

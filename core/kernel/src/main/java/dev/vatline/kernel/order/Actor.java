@@ -23,6 +23,9 @@ public final class Actor {
     /** Of the jar that runs its turn, if one does. */
     public String digest = "";
 
+    /** The object whose timer has led to this turn, through steps alone, or {@link Names#NONE}. */
+    public long timerObject = Names.NONE;
+
     private boolean isService;
     private boolean wasRefused;
     private boolean isAtLastSend;

@@ -23,7 +23,7 @@ public final class Alarms {
         VAT,
         /** The detail is a client's cut that need no longer be remembered. */
         PARTING,
-        /** The vat's {@linkplain TimerLines line} may have timers that are due. */
+        /** One of the vat's {@linkplain TimerLines lines} may have timers that are due. */
         LINE,
         /** The request to the host or the heavy frame, at the position in the detail, may pass the gate. */
         REQUEST,

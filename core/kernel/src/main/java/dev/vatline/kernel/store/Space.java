@@ -152,9 +152,9 @@ public enum Space {
     CUT_SWEEPS(74),
     /** (peer, index): a stretch of its unacknowledged frames that is a heavy flow's. */
     HEAVY_RUNS(75),
-    /** (vat, 0): the start, the length and the alarm of its line of timers. */
+    /** (vat or object, 0): the start, the length and the alarm of its line of timers. */
     TIMER_LINES(76),
-    /** A vat, a deadline, when it was set and an id: a timer in that line. */
+    /** A vat or an object, a deadline, when it was set and an id: a timer in that line. */
     LINED_TIMERS(77),
     /** (hash of a name, 0): the requests about it that wait at the gate. */
     REQUESTED_NAMES(78),

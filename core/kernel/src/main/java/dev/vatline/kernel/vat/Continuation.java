@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.CallId;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Lineage;
@@ -28,6 +29,7 @@ public final class Continuation {
     private static final int SHARES_HOLD = 8;
     private static final int IS_CANCELLED = 16;
     private static final int HAS_REQUESTER = 32;
+    private static final int FOLLOWS_TIMER = 64;
 
     public final long object;
     public Value message;
@@ -40,6 +42,9 @@ public final class Continuation {
 
     @Nullable
     Requester requester;
+
+    /** The object whose timer has led to this step, through steps alone, or {@link Names#NONE}. It keeps nothing alive. */
+    long timerObject = Names.NONE;
 
     /** Whether it is really a call, kept because it failed and may be retried. */
     public final boolean isCall;
@@ -94,6 +99,11 @@ public final class Continuation {
         return this;
     }
 
+    /** As {@link #timerObject}, for a step that is ready. If its own deadline has made it so, that is the timer. */
+    long startingTimerObject() {
+        return deadlineMillis != Act.Await.NEVER && missing > 0 ? object : timerObject;
+    }
+
     Entry impliedEntry() {
         long mentions = 1;
         for (long name : message.references()) {
@@ -140,12 +150,16 @@ public final class Continuation {
                         | (hasMoved ? HAS_MOVED : 0)
                         | (sharesHold ? SHARES_HOLD : 0)
                         | (isCancelled ? IS_CANCELLED : 0)
-                        | (requester == null ? 0 : HAS_REQUESTER))
+                        | (requester == null ? 0 : HAS_REQUESTER)
+                        | (timerObject == Names.NONE ? 0 : FOLLOWS_TIMER))
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
         if (requester != null) {
             requester.write(out);
+        }
+        if (timerObject != Names.NONE) {
+            out.name(timerObject);
         }
         out.optional(chain, Steps::write);
         if (chain != null) {
@@ -159,7 +173,7 @@ public final class Continuation {
         long[] promises = in.names();
         long deadlineMillis = readDeadline(in);
         Trace trace = in.optional(Trace::read);
-        int flags = in.below(2 * HAS_REQUESTER);
+        int flags = in.below(2 * FOLLOWS_TIMER);
         Continuation continuation =
                 new Continuation(object, message, promises, deadlineMillis, trace, (flags & IS_CALL) != 0);
         continuation.impliesEntry = (flags & IMPLIES_ENTRY) != 0;
@@ -170,6 +184,7 @@ public final class Continuation {
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();
         continuation.requester = (flags & HAS_REQUESTER) == 0 ? null : Requester.read(in);
+        continuation.timerObject = (flags & FOLLOWS_TIMER) == 0 ? Names.NONE : in.name();
         if (in.flag()) {
             continuation.chain = Steps.read(in);
             continuation.message = continuation.chain.first().value();

@@ -65,21 +65,24 @@ public final class Continuations {
         sharedHolds = new StepCounts(store);
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         cutWaits = new CutWaits(continuations, connections, sending, vats);
-        timers = new Timers(store, vats, homes, alarms, continuations);
+        timers = new Timers(store, vats, homes, alarms, continuations, protocol.links.backpressure);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
     }
 
     public void add(Actor actor, Act.Await await) {
-        add(actor.vat(), await, actor.trace(), actor.requesterOfStep(await.promises().length == 0));
+        boolean isTimer = await.promises().length == 0 && await.needed() > 0;
+        Requester requester = actor.requesterOfStep(await.promises().length == 0);
+        add(actor.vat(), await, actor.trace(), requester, isTimer ? Names.NONE : actor.timerObject);
     }
 
     /** For a step of the kernel's own. */
     public void add(long vat, Act.Await await) {
-        add(vat, await, null, null);
+        add(vat, await, null, null, Names.NONE);
     }
 
-    private void add(long vat, Act.Await await, @Nullable Trace trace, @Nullable Requester requester) {
+    private void add(
+            long vat, Act.Await await, @Nullable Trace trace, @Nullable Requester requester, long timerObject) {
         long[] listed = await.promises();
         long[] promises =
                 listed.length < 2 ? listed : Arrays.stream(listed).distinct().toArray();
@@ -87,6 +90,7 @@ public final class Continuations {
         Continuation continuation = new Continuation(
                         await.object(), await.message(), promises, deadlineMillis, trace, false)
                 .askedBy(requester);
+        continuation.timerObject = timerObject;
         continuation.impliesEntry = Uses.mayImplyEntry(await) && clists.peek(vat, listed[0]) == null;
         keep(vat, await.id(), continuation);
         if (continuation.impliesEntry) {

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.link.Backpressure;
 import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.Alarms;
@@ -16,13 +17,18 @@ import java.util.Objects;
  * <p>Most are an alarm each. One waits in its vat's {@linkplain TimerLines own line} instead if that vat has very many, if its time is
  * {@linkplain Alarms#isCrowded crowded}, or if it
  * rings and may not be the vat's next to fire.
+ *
+ * <p>A due timer whose object is {@linkplain Backpressure slowed} stops on its way to the inbox, in a line of that object's. So do that
+ * object's later ones, and the rest of the vat's go on.
  */
 public final class Timers {
     /** What {@code lastMillis} is for a vat whose timers may all fire. */
     public static final long ALL = Act.Await.NEVER;
 
-    /** And for one that does not run here yet, or is slowed. */
+    /** And for one that does not run here yet. */
     public static final long NONE = -1;
+
+    private static final long CLOSED_POLL_MILLIS = 1_000;
 
     private final Store store;
     private final Vats vats;
@@ -30,6 +36,7 @@ public final class Timers {
     private final Alarms alarms;
     private final TimerLines lines;
     private final Table<Continuation> continuations;
+    private final Backpressure backpressure;
 
     /** A vat has about this many alarms at most: 512, and fewer in tests with small parts. */
     private final int mostAlarms;
@@ -40,7 +47,14 @@ public final class Timers {
     private long lastSetMillis;
     private int setInARow;
 
-    Timers(Store store, Vats vats, Homes homes, Alarms alarms, Table<Continuation> continuations) {
+    Timers(
+            Store store,
+            Vats vats,
+            Homes homes,
+            Alarms alarms,
+            Table<Continuation> continuations,
+            Backpressure backpressure) {
+        this.backpressure = backpressure;
         this.store = store;
         this.vats = vats;
         this.homes = homes;
@@ -56,7 +70,7 @@ public final class Timers {
         boolean isPlain = lastMillis == ALL && !lines.has(vat) && !homes.hasMoved(vat);
         Continuation timer = isPlain ? null : continuations.peek(vat, alarm.id());
         if (timer != null && (timer.deadlineMillis > lastMillis || mayFollowAnother(vat, alarm.id(), timer))) {
-            lines.add(vat, inLine(alarm.id(), timer));
+            lines.add(vat, vat, inLine(alarm.id(), timer));
         } else if (lastMillis != NONE) {
             fire(vat, alarm.id());
         }
@@ -64,12 +78,19 @@ public final class Timers {
 
     /** As {@link #ring}, for the alarm of a line. */
     public void ringLine(Alarms.Alarm alarm, long lastMillis) {
-        lines.ring(alarm, lastMillis).forEach(timer -> fire(alarm.vat(), timer.id()));
-    }
-
-    /** Has a line's alarm ring again later, and fires nothing. */
-    public void postponeLine(Alarms.Alarm alarm, long millis) {
-        lines.postpone(alarm, store.timeMillis() + millis);
+        long vat = alarm.vat();
+        long owner = TimerLines.ownerOf(alarm);
+        if (owner == vat) {
+            lines.ring(alarm, lastMillis, _ -> true).forEach(timer -> fire(vat, timer.id()));
+            return;
+        }
+        long delayMillis = lastMillis == NONE ? CLOSED_POLL_MILLIS : delayMillis(owner, lines.first(owner));
+        if (delayMillis > 0) {
+            lines.postpone(alarm, store.timeMillis() + delayMillis);
+        } else {
+            lines.ring(alarm, ALL, timer -> delayMillis(owner, timer) == 0)
+                    .forEach(timer -> vats.post(vat, new Mail.Due(timer.id())));
+        }
     }
 
     /** Follows a vat's arrival, or the end of its held turn. All its timers may fire again. */
@@ -89,14 +110,16 @@ public final class Timers {
         lastVat = vat;
         lastSetMillis = store.timeMillis();
         if (setInARow + store.savedSizes.continuations(vat) > mostAlarms || alarms.isCrowded(timer.deadlineMillis)) {
-            lines.add(vat, inLine(id, timer));
+            lines.add(vat, vat, inLine(id, timer));
         } else {
             alarms.set(timer.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
         }
     }
 
     void cancel(long vat, long id, Continuation timer) {
-        if (timer.deadlineMillis == Act.Await.NEVER || lines.remove(vat, inLine(id, timer))) {
+        if (timer.deadlineMillis == Act.Await.NEVER
+                || lines.remove(vat, inLine(id, timer))
+                || lines.remove(timer.object, inLine(id, timer))) {
             return;
         }
         if (Names.maker(vat) == store.kernel()) {
@@ -114,11 +137,19 @@ public final class Timers {
     }
 
     private void fire(long vat, long id) {
+        Continuation timer = continuations.peek(vat, id);
+        if (timer != null && (lines.has(timer.object) || delayMillis(timer.object, inLine(id, timer)) > 0)) {
+            lines.add(vat, timer.object, inLine(id, timer));
+            return;
+        }
         Vat owner = vats.edit(vat);
-        Continuation lifetime = Names.isSystemVat(vat) || owner.isSession ? continuations.peek(vat, id) : null;
-        if (lifetime == null || !prolong(vat, id, lifetime)) {
+        if (timer == null || !(Names.isSystemVat(vat) || owner.isSession) || !prolong(vat, id, timer)) {
             vats.post(owner, new Mail.Due(id));
         }
+    }
+
+    private long delayMillis(long object, TimerLines.Timer timer) {
+        return backpressure.timerDelayMillis(object, timer.setMillis());
     }
 
     /** Hosts and sessions time how long things last, such as keys. Returns whether leaps have cut this one short. */

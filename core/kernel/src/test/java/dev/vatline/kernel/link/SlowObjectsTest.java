@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class SlowObjectsTest {
     private static final long ANN = Names.of(0, 100, Names.Kind.OBJECT);
     private static final long BOB = Names.of(0, 101, Names.Kind.OBJECT);
+    private static final long SENDER = Names.of(0, 103, Names.Kind.OBJECT);
     private static final long VAT = 102;
 
     private final List<Integer> told = new ArrayList<>();
@@ -61,6 +62,19 @@ class SlowObjectsTest {
     }
 
     @Test
+    void aCallerThatCameLateIsLetGoWhenTheQueueHasGone() {
+        backpressure.noteArrival(ANN, 1, () -> nowMillis < 6_000 ? 5_000 : 0);
+        nowMillis = 5_500;
+        send(ANN);
+        backpressure.slowTimers(SENDER, 0);
+        nowMillis = 6_000;
+
+        backpressure.review(nowMillis);
+
+        assertThat(backpressure.timerDelayMillis(SENDER, 0)).isZero();
+    }
+
+    @Test
     void aWordThatIsNotRenewedAfterACallHoldsNobody() {
         backpressure.objects.hear(new SlowObjects.Notice(ANN, 60_000), 1, nowMillis);
         send(ANN);
@@ -95,11 +109,11 @@ class SlowObjectsTest {
         for (int call = 0; call < calls; call++) {
             send(ANN);
         }
-        backpressure.slowTimers(VAT);
+        backpressure.slowTimers(SENDER, 0);
         backpressure.endStep();
         long startMillis = nowMillis;
         for (long millis = 1; millis > 0; nowMillis += millis) {
-            millis = backpressure.senders.delayMillis(VAT, nowMillis);
+            millis = backpressure.timerDelayMillis(SENDER, 0);
         }
         return nowMillis - startMillis;
     }

@@ -9,9 +9,10 @@ import dev.vatline.api.Remote;
 import dev.vatline.kernel.Caps;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk's timers wait for a worker with a long job, but for no longer than they have cause to. */
 class SlowedTimersTest {
@@ -24,6 +25,17 @@ class SlowedTimersTest {
         /** Calls the worker from a step, and sets a timer that sends nothing. */
         void serve(Sink worker);
 
+        /** As {@link #watch}, but each timer leaves its calls to a step of a new object. */
+        void watchThroughErrands(Sink worker);
+
+        /** Sets a timer that sends nothing, and counts only if it is the next in order. */
+        void remind(Instant time, int number);
+
+        Promise<Integer> reminded();
+
+        /** Makes another desk in this vat. */
+        Promise<Desk> colleague();
+
         Promise<Integer> fired();
     }
 
@@ -33,10 +45,15 @@ class SlowedTimersTest {
         void forward(Sink worker);
 
         void expire();
+
+        void sendErrand(Sink worker);
+
+        void note(int number);
     }
 
     static final class Clerk extends Durable<DeskSteps> implements Desk, DeskSteps {
         private int fired;
+        private int reminded;
 
         @Override
         public void watch(Sink worker) {
@@ -71,6 +88,38 @@ class SlowedTimersTest {
         @Override
         public void expire() {
             fired++;
+        }
+
+        @Override
+        public void watchThroughErrands(Sink worker) {
+            after(Duration.ofSeconds(1)).sendErrand(worker);
+        }
+
+        @Override
+        public void sendErrand(Sink worker) {
+            fired++;
+            new Clerk().serve(worker);
+            watchThroughErrands(worker);
+        }
+
+        @Override
+        public void remind(Instant time, int number) {
+            at(time).note(number);
+        }
+
+        @Override
+        public void note(int number) {
+            reminded += number == reminded ? 1 : 0;
+        }
+
+        @Override
+        public Promise<Integer> reminded() {
+            return Promise.of(reminded);
+        }
+
+        @Override
+        public Promise<Desk> colleague() {
+            return Promise.of(new Clerk());
         }
 
         @Override
@@ -109,9 +158,6 @@ class SlowedTimersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "any step holds its vat's timers, whatever started it",
-            withExceptions = AssertionError.class)
     void timersThatFeedNoQueueKeepTheirTimes() {
         startJob(World.plan().nodesPerRegion(1).replicas(1));
 
@@ -119,6 +165,67 @@ class SlowedTimersTest {
             desk.serve(worker);
             world.run(Duration.ofMillis(100));
             assertThat(works.client.await(desk.fired())).isGreaterThan(request - 20);
+        }
+    }
+
+    @Test
+    void anotherObjectOfASlowedVatKeepsItsTimes() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+        Desk colleague = works.client.await(desk.colleague());
+        awaitHold();
+
+        remind(colleague, 0, 100);
+
+        assertThat(firedIn(Duration.ofSeconds(2))).isZero();
+        assertThat(works.client.await(colleague.reminded())).isEqualTo(100);
+    }
+
+    @Test
+    void aTimerIsSlowedForTheStepsThatItLeadsTo() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+
+        desk.watchThroughErrands(worker);
+        world.run(Duration.ofSeconds(8));
+
+        assertThat(firedIn(Duration.ofSeconds(20))).isBetween(1, 6);
+    }
+
+    @Test
+    void theTimersThatOneWaitHasHeldAllFireBeforeTheNext() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+        awaitHold();
+
+        remind(desk, 0, 400);
+        world.run(Duration.ofSeconds(1));
+        assertThat(works.client.await(desk.reminded())).isZero();
+
+        assertThat(firedIn(Duration.ofSeconds(30))).isBetween(1, 3);
+        assertThat(works.client.await(desk.reminded())).isEqualTo(400);
+    }
+
+    @Test
+    void heldTimersKeepTheirOrderUnderANewLeaderAndThroughAMove() {
+        startJob(World.plan().regions("east").nodesPerRegion(3).replicas(3));
+        awaitHold();
+        remind(desk, 0, 100);
+        world.run(Duration.ofSeconds(1));
+
+        world.leaderOf(0).crash();
+        remind(desk, 100, 200);
+        world.run(Duration.ofSeconds(8));
+        remind(desk, 200, 300);
+        world.run(Duration.ofSeconds(1));
+        assertThat(works.client.await(desk.reminded())).isEqualTo(200);
+        var _ = works.client.frontDesk().move(Move.to("desk", 2, Move.Authority.FORCED));
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(works.client.await(desk.reminded())).isEqualTo(300);
+    }
+
+    private void remind(Desk target, int from, int to) {
+        Instant time = world.now().plusMillis(200);
+        for (int number = from; number < to; number++) {
+            target.remind(time.plusMillis((number - from) / 3), number);
         }
     }
 

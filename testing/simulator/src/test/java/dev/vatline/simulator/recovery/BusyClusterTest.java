@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three slow machines, in a region each, whose grants have a budget of 2 MiB. */
 class BusyClusterTest {
@@ -47,7 +46,6 @@ class BusyClusterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "timers that a backlog has held catch up late", withExceptions = AssertionError.class)
     void theBacklogOfACutIsWorkedOffInTimeThoughItHasHeldTimers() {
         seed = 6;
         assertBacklogIsWorkedOff(2);
