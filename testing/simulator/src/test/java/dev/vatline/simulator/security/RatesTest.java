@@ -15,11 +15,14 @@ import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.Posts;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.node.Operator;
 import dev.vatline.simulator.node.Traffic;
 import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.service.ServicePolicy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -245,6 +249,49 @@ class RatesTest {
         issue("ann");
         assertThat(refusalOf("ann", 0)).contains("from 1 to");
         assertThat(refusalOf("bob", 5)).contains("no token has the holder bob");
+    }
+
+    @Test
+    void aRateOutlastsItsHoldersLastTokenUntilItIsRemoved() {
+        start(World.plan());
+        issue("first");
+        limit(7);
+        operator.amend(new MetadataChange.Revoke("first"));
+        world.nodes().forEach(SimulatedNode::restart);
+        issue("second");
+        assertThat(ratesOfAnn()).containsExactly(Optional.of(7));
+
+        operator.amend(new MetadataChange.Rate("ann", Optional.empty()));
+        issue("third");
+        assertThat(ratesOfAnn()).containsExactly(Optional.empty(), Optional.empty());
+
+        operator.amend(new MetadataChange.Revoke("second"));
+        operator.amend(new MetadataChange.Revoke("third"));
+        issue("fourth");
+        assertThat(ratesOfAnn()).containsExactly(Optional.empty());
+    }
+
+    @Test
+    void aRateOutlastsARestore(@TempDir Path folder) {
+        start(World.plan());
+        issue("first");
+        limit(7);
+        world = World.plan()
+                .regions("east")
+                .restoring(Backups.take(world, folder))
+                .start();
+        operator = new Operator(world, "east");
+
+        issue("second");
+        assertThat(ratesOfAnn()).containsExactly(Optional.of(7));
+    }
+
+    private List<Optional<Integer>> ratesOfAnn() {
+        world.run(Duration.ofSeconds(5));
+        return world.node("east-0").metadata().tokens().stream()
+                .filter(token -> token.isOf("ann"))
+                .map(Token::callsPerSecond)
+                .toList();
     }
 
     private void start(Plan plan) {
