@@ -166,6 +166,9 @@ record Reception(
         if (request.message().isPresent() && grant != null && !grant.mayLookUpAll(request.vats())) {
             throw new Refusals.NotAllowed("this token may not look up " + request.vats());
         }
+        if (grant != null) {
+            request.message().ifPresent(message -> requireMethod(message, grant));
+        }
         if (request.fingerprint().length() > KeyedCalls.KEY_CHARS) {
             throw new Refusal("a fingerprint has up to " + KeyedCalls.KEY_CHARS + " characters");
         }
@@ -372,13 +375,15 @@ record Reception(
         if (!grant.mayLookUp(post.vat())) {
             return false;
         }
-        for (Packed message : post.messages()) {
-            String objection = grant.objectionTo(new Value(message.bytes(), new long[0]));
-            if (objection != null) {
-                throw new Refusals.NotAllowed(objection);
-            }
-        }
+        post.messages().forEach(message -> requireMethod(message, grant));
         return true;
+    }
+
+    private static void requireMethod(Packed message, Grant grant) {
+        String objection = grant.objectionTo(new Value(message.bytes(), new long[0]));
+        if (objection != null) {
+            throw new Refusals.NotAllowed(objection);
+        }
     }
 
     @Override

@@ -34,10 +34,8 @@ record TokenChanges(MetadataDraft draft) {
     /** A new token has its holder's rate, and its keys in the same shards. */
     void issue(Token asked) throws Objection {
         Token token = asked.withGrant(withKeysOfHolder(asked.grant()))
-                .withRate(draft.tokens.stream()
-                        .filter(other -> other.isOf(asked.grant().holder()))
-                        .findFirst()
-                        .flatMap(Token::callsPerSecond));
+                .withRate(new Holders(draft.tokens, draft.pastRights)
+                        .rateOf(asked.grant().holder()));
         Amender.requireLabel("a token's name", token.name());
         Amender.requireLabel("a token's holder", token.grant().holder());
         if (draft.tokens.contains(token)) {
@@ -79,6 +77,11 @@ record TokenChanges(MetadataDraft draft) {
         Grant rights = Objects.requireNonNull(new Holders(draft.tokens, draft.pastRights).rightsOf(more.holder()));
         Grant wider = rights.with(more);
         requireSmall(wider);
+        if (more.may(Role.DEPLOY) && !wider.administer() && !wider.methods().contains("*")) {
+            throw new Objection(("a token that may deploy can call any method through code of its own:"
+                            + " run `vatline token widen %s --methods '*'` first, or use a new holder")
+                    .formatted(more.holder()));
+        }
         draft.tokens.replaceAll(token -> token.isOf(more.holder()) ? token.withGrant(wider) : token);
     }
 

@@ -179,12 +179,7 @@ class RoundsTest {
     void aNarrowTokenCallsOnlyItsOwnVats() {
         start(World.plan().regions("east"));
         accounts(12);
-        String secret = TokenKey.PREFIX + "ann";
-        var grant = new Grant("ann", List.of(Role.DEPLOY), List.of("a1*"), Grant.ALL);
-        world.await(world.operator("east")
-                .ask(new AdminRequest.Amend(new MetadataChange.Issue(new Token("ann", Tokens.digest(secret), grant)))));
-        client = world.clientProcess("ann", "east", options -> options.withToken(secret))
-                .client();
+        connectWith(new Grant("ann", List.of(Role.DEPLOY), List.of("a1*"), Grant.ALL));
 
         for (String vats : List.of("a*", "a2")) {
             assertThatThrownBy(() -> open(Rounds.calling(client, "wide", vats, "charge", 7)))
@@ -193,6 +188,18 @@ class RoundsTest {
         open(Rounds.migrating("all", "*"));
         open(Rounds.calling(client, "own", "a1*", "charge", 7));
         assertThat(finish("own").succeeded()).isEqualTo(3);
+    }
+
+    @Test
+    void aRoundCallsOnlyItsTokensMethods() {
+        start(World.plan().regions("east"));
+        accounts(2);
+        connectWith(new Grant("ann", List.of(Role.DEPLOY), Grant.ALL, List.of("migrations")));
+
+        assertThatThrownBy(() -> open(Rounds.calling(client, "fees", "a*", "charge", 7)))
+                .hasMessageContaining("this token may not call");
+        open(Rounds.calling(client, "own", "a*", "migrations"));
+        assertThat(finish("own").succeeded()).isEqualTo(2);
     }
 
     @Test
@@ -241,6 +248,14 @@ class RoundsTest {
         world = plan.start();
         client = world.client("east");
         client.await(client.frontDesk().deploy("app", first, Intent.DEPLOY, Optional.empty()));
+    }
+
+    private void connectWith(Grant grant) {
+        String secret = TokenKey.PREFIX + "ann";
+        world.await(world.operator("east")
+                .ask(new AdminRequest.Amend(new MetadataChange.Issue(new Token("ann", Tokens.digest(secret), grant)))));
+        client = world.clientProcess("ann", "east", options -> options.withToken(secret))
+                .client();
     }
 
     private List<Account> accounts(int count) {

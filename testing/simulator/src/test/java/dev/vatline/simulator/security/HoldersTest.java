@@ -11,6 +11,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Role;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.HashSet;
@@ -51,6 +52,17 @@ class HoldersTest {
 
         assertThat(issue("second", "bank/oslo")).contains("more rights", "bank/*");
         assertThat(issue("second", "*")).isEmpty();
+    }
+
+    @Test
+    void aHolderWithOnlySomeMethodsGetsTheRightToDeployOnlyWithAllMethods() {
+        amend(new MetadataChange.Issue(
+                new Token("first", Tokens.digest("first"), new Grant("teller", List.of(), Grant.ALL, List.of("pay")))));
+        var deploying = new MetadataChange.Widen(new Grant("teller", List.of(Role.DEPLOY), List.of(), List.of()));
+        assertThat(amend(deploying)).contains("--methods '*'");
+
+        amend(new MetadataChange.Widen(new Grant("teller", List.of(), List.of(), Grant.ALL)));
+        assertThat(amend(deploying)).isEmpty();
     }
 
     @Test
