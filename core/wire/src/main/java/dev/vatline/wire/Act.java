@@ -120,6 +120,11 @@ public sealed interface Act {
     record Await(long id, long object, Value message, long[] promises, int needed, long deadlineMillis)
             implements OfVat {
         public static final long NEVER = Long.MAX_VALUE;
+
+        /** Such a step calls no program, and some last for days. So it is no part of the call that set it. */
+        public boolean isTimerOfHost() {
+            return promises.length == 0 && Names.isHost(object);
+        }
     }
 
     /** Withdraws one of this vat's {@link Await}s, unless it has been delivered. */

@@ -99,7 +99,7 @@ public final class Recorder implements Observer {
     private static Stream<Long> sequelsOf(Act act) {
         return switch (act) {
             case Act.Send send -> promises(send.result(), send.target());
-            case Act.Await step -> Stream.of(step.id());
+            case Act.Await step when !step.isTimerOfHost() -> Stream.of(step.id());
             default -> Stream.empty();
         };
     }

@@ -23,6 +23,7 @@ import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.Posts;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -303,6 +304,16 @@ class TracingTest {
 
         client.await(west.letGo());
         client.await(held);
+        assertThat(unfinished()).isEmpty();
+    }
+
+    @Test
+    void aKeyedCallsTraceEndsThoughItsShardSetATimerToSweepKeys() {
+        Posts port = new Posts(client, client.kernel());
+        world.await(client.traced(SAMPLED, () -> port.send(port.of("key", "west", "count"))));
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(spans()).extracting(TraceSpan::method).contains("count");
         assertThat(unfinished()).isEmpty();
     }
 
