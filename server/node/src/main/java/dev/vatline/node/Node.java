@@ -471,6 +471,11 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public void echoed(int node) {
+            firstLoop.execute(() -> map.echoed(node));
+        }
+
+        @Override
         public void lostReplication(int node) {
             firstLoop.execute(() -> clocks.lost(node));
         }

@@ -75,6 +75,9 @@ final class NodeLoop implements PeerRouter.Listener {
         /** A node has asked for a vote, on any loop. */
         void heardCandidate(int node);
 
+        /** A node has answered an echo, on any loop. */
+        void echoed(int node);
+
         /** What was sent to the map's leader may have been lost. */
         void mapRouteChanged();
 
@@ -201,6 +204,11 @@ final class NodeLoop implements PeerRouter.Listener {
         } else if (lane == Lane.LINKS && isFirst) {
             outlet.lost(peer);
         }
+    }
+
+    @Override
+    public void echoed(int peer) {
+        outlet.echoed(peer);
     }
 
     @Override

@@ -12,7 +12,10 @@ import java.util.List;
 final class Readiness {
     private Readiness() {}
 
-    /** Every replica that the map gives the node must take part, under a leader. A node with none can only pass calls on. */
+    /**
+     * Every replica that the map gives the node must take part, under a leader. That is not enough, since a follower can hear a
+     * leader that does not hear it. So a node whose questions go unanswered must have a kernel that needs no other node.
+     */
     static boolean of(ClusterMap map, NodeReport report, boolean isCutOff) {
         List<Integer> working = report.replicas().stream()
                 .filter(replica -> replica.unreadiness().isEmpty())
@@ -25,6 +28,10 @@ final class Readiness {
         return report.node() != ClusterMap.NOBODY
                 && map.node(report.node()).standing() == Standing.ACTIVE
                 && report.vitals().usage().certificates().stream().noneMatch(CertificateExpiry::hasPassed)
-                && (held.isEmpty() ? !isCutOff : working.containsAll(held));
+                && working.containsAll(held)
+                && (!isCutOff
+                        || held.stream()
+                                .anyMatch(
+                                        kernel -> map.kernel(kernel).replicas().size() == 1));
     }
 }

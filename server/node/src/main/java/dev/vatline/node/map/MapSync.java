@@ -207,10 +207,10 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     }
 
     public void received(Sender sender, PeerMessage.OfMap message) {
-        if (endsIsolation(sender.node()) || message instanceof PeerMessage.Counted) {
-            heardMillis = loop.steadyMillis();
-            isCutOff = false;
-            self.setAlone(false);
+        if (isAnswer(sender.node(), message)) {
+            noteAnswer();
+        } else if (isMapSilent && isUnansweredFor(1) && endsIsolation(sender.node())) {
+            sender.reply(new PeerMessage.Echo(false));
         }
         MapLeader keeper = listener.mapLeader();
         switch (message) {
@@ -307,6 +307,30 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 sweepIfCurrent(version);
             }
         }
+    }
+
+    /** Only an answer shows that this node is heard. A keeper also tells its version to a node that it does not hear. */
+    private boolean isAnswer(int node, PeerMessage.OfMap message) {
+        return message instanceof PeerMessage.Counted
+                || (message instanceof PeerMessage.Here
+                        && endsIsolation(node)
+                        && !self.metadata().keepers().holders().contains(node));
+    }
+
+    public void echoed(int node) {
+        if (endsIsolation(node)) {
+            noteAnswer();
+        }
+    }
+
+    private void noteAnswer() {
+        heardMillis = loop.steadyMillis();
+        isCutOff = false;
+        self.setAlone(false);
+    }
+
+    private boolean isUnansweredFor(int rounds) {
+        return loop.steadyMillis() - heardMillis > rounds * tuning.checkInMillis();
     }
 
     /** The map's leader counts too, wherever it is, since it has a majority. */
@@ -486,12 +510,17 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                 isMapSilent = true;
                 self.setAllKeepersUp(false);
                 askPeers(unansweredCheckIns - 1);
-                isCutOff = loop.steadyMillis() - heardMillis > CUT_OFF_AFTER_ROUNDS * tuning.checkInMillis();
+                isCutOff = isUnansweredFor(CUT_OFF_AFTER_ROUNDS);
+                if (isUnansweredFor(CUT_OFF_AFTER_ROUNDS - 1)
+                        && self.id() != ClusterMap.NOBODY
+                        && needsOtherRegions()) {
+                    askDistantReplicas();
+                }
                 if (self.id() != ClusterMap.NOBODY
                         && !self.isAlone()
                         && loop.steadyMillis() - heardMillis > ALONE_AFTER_MILLIS) {
                     LOG.warn(
-                            "Refusing clients: no other {} has been heard from for a minute",
+                            "Refusing clients: no other {} has answered for a minute",
                             needsOtherRegions() ? "region" : "node");
                     self.setAlone(true);
                     listener.metadataChanged();
@@ -559,6 +588,16 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
                         near.get((self.id() + round) % near.size()).id(), Lane.LINKS, new PeerMessage.Ping(), true);
             }
         }
+    }
+
+    /** Those rounds can go to its own region, or to one that is down, for longer than a sound node may seem cut off. */
+    private void askDistantReplicas() {
+        self.map().kernels().stream()
+                .filter(seat -> seat.replicas().contains(self.id()))
+                .limit(1)
+                .flatMap(seat -> seat.replicas().stream())
+                .filter(this::endsIsolation)
+                .forEach(node -> channels.send(node, Lane.LINKS, new PeerMessage.Echo(false), true));
     }
 
     private void countAgreement(int node, long version) {

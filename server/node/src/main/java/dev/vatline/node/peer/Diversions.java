@@ -170,6 +170,7 @@ final class Diversions {
             line.reply(new PeerMessage.Echo(true));
             return;
         }
+        events.echoed(way.node);
         if (isInUse(way.node, way.lane)) {
             LOG.debug("Reaching {} directly again", self.nameOf(way.node));
         }
@@ -197,7 +198,10 @@ final class Diversions {
             Doubt doubt = doubts.get(way);
             if (!isAnswer) {
                 sender.reply(new PeerMessage.Echo(true));
-            } else if (doubt != null
+                return;
+            }
+            events.echoed(way.node);
+            if (doubt != null
                     && doubt.unanswered > 0
                     && doubt.answeredThrough == ClusterMap.NOBODY
                     && !isJustProven(way)) {

@@ -51,6 +51,30 @@ class ReadinessTest {
     }
 
     @Test
+    void aNodeThatHearsItsLeadersAndIsNotHeardIsNotReady() {
+        world = World.plan()
+                .regions("east", "west", "south")
+                .nodesPerRegion(1)
+                .spreadReplicas()
+                .start();
+        world.run(A_WHILE);
+        assertThat(isReady("west-0")).isTrue();
+
+        List<Host> others =
+                List.of(world.node("east-0").host(), world.node("south-0").host());
+        Cut cut = world.network().block(List.of(world.node("west-0").host()), others);
+        world.run(A_WHILE);
+        assertThat(isReady("west-0")).isFalse();
+        assertThat(isReady("east-0")).isTrue();
+        world.run(Duration.ofMinutes(1));
+        assertThat(isReady("west-0")).isFalse();
+
+        cut.mend();
+        world.run(A_WHILE);
+        assertThat(isReady("west-0")).isTrue();
+    }
+
+    @Test
     void aRestoredNodeIsReadyOnlyOnceItHasAToken(@TempDir Path folder) {
         world = World.plan().regions("east").start();
         world = World.plan()
