@@ -20,8 +20,8 @@ The client searches for its session only after its claim has waited for two seco
 **Fix.** `AwaitedShards` gives a host a promise for a lost shard's heir, and looks once a second whether the repairs have ended. Requests about the names of vats, services and sessions go to that promise.
 It stays in use until the calls on it have been passed on. The table and its steps are new, so this begins with cluster version 7.
 
-**What is left.** A request that had been sent to the lost kernel before `abandon` still fails, since that kernel may have acted on it. Lists, and commands about programs, topics and rounds, fail until the repairs end,
-and so does a creation in a kernel that has yet to fetch a program from a lost shard.
+**What is left.** A request that had been sent to the lost kernel before `abandon` still fails, since that kernel may have acted on it. Lists, and commands about programs, topics and rounds, fail until the repairs end.
+A creation that needs a lost shard's program [now waits](a-creation-needed-a-lost-shards-program.md).
 
 **Elsewhere.** An independent test found that a kernel asked the lost shard once to follow a topic, and then never fed it. That request now waits for the heir too. It has no test of its own.
 

@@ -88,6 +88,10 @@ record Builder(
 
     private Remote fetchAndBuild(Order order) {
         String program = order.program();
+        if (lacks(program) && isShardLost(program)) {
+            // No fetch may wait for the heir, since the repairs share this kernel's fetches.
+            return hosts.after(Relisting.REPAIR_POLL).fetchedForAnother(order, shardKernel(order.name()));
+        }
         Promise<Void> fetch = fetch(program);
         if (fetch != null) {
             return hosts.after(fetch).fetchedFor(order, fetch, shardKernel(order.name()));
@@ -133,7 +137,7 @@ record Builder(
     /** A shard that was lost meanwhile has an heir, which must be asked. */
     @Override
     public Remote discarded(String name, Remote root, Promise<Remote> construction, Promise<Void> discard) {
-        return !discard.succeeded() && hosts.topology().isAbandoned(shardKernel(name))
+        return !discard.succeeded() && isShardLost(name)
                 ? constructedAfterPause(name, root, construction)
                 : construction;
     }
@@ -145,14 +149,13 @@ record Builder(
         if (hosts.topology().isAbandoned(asker)) {
             return Promise.failed(new Refusals.NoSuchPlace("kernel " + asker + " has been abandoned"));
         }
-        return program.succeeded() ? fetchAndBuild(order) : program;
+        return program.succeeded() || isShardLost(order.program()) ? fetchAndBuild(order) : program;
     }
 
     /** If the shard that asked is lost, nothing else would hold the root until the vat has been given its name again. */
     @Override
     public Remote constructedAs(String name, Remote root, Promise<Remote> construction) {
-        boolean isShardLost = hosts.topology().isAbandoned(shardKernel(name));
-        return isShardLost && construction.succeeded()
+        return isShardLost(name) && construction.succeeded()
                 ? hosts.after(Relisting.REPAIR_POLL).constructedAs(name, root, construction)
                 : constructed(root, construction);
     }
@@ -206,6 +209,14 @@ record Builder(
         return hosts.topology().kernelOfName(name);
     }
 
+    private boolean isShardLost(String name) {
+        return hosts.topology().isAbandoned(shardKernel(name));
+    }
+
+    private boolean lacks(String program) {
+        return !program.isEmpty() && !ServiceProgram.isNamed(program) && !installed.containsKey(program);
+    }
+
     /** Leaves one that has been started since. */
     private void endFetch(String program) {
         Promise<Void> fetch = fetching.get(program);
@@ -216,10 +227,7 @@ record Builder(
 
     /** What to wait for until this kernel has a program, or null if it has it. */
     private @Nullable Promise<Void> fetch(String program) {
-        if (!program.isEmpty()
-                && !ServiceProgram.isNamed(program)
-                && !installed.containsKey(program)
-                && !fetching.containsKey(program)) {
+        if (lacks(program) && !fetching.containsKey(program)) {
             fetching.put(program, hosts.shardOf(program).subscribe(program, hosts.ownKernel()));
         }
         return fetching.get(program);

@@ -8,10 +8,16 @@ import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.abandon.Site.Book;
 import dev.vatline.simulator.node.Traffic;
+import dev.vatline.simulator.programs.ShopJars;
+import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.directory.FrontDesk.Intent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests about a name whose shard has been abandoned, before the last repair has given that shard to its heir. */
 class WaitingForAnHeirTest {
@@ -77,6 +83,46 @@ class WaitingForAnHeirTest {
         assertThat(again.await(
                         again.lookup(site.nameInShard(0), Traffic.Tally.class).count(1)))
                 .isOne();
+    }
+
+    /** Only kernel 0 has fetched the program. Kernel 1 asks for it either before the map has given up its shard, or after. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCreationWaitsForItsProgramsShard(boolean isOrderedFirst) {
+        Blueprint shop = Blueprint.of("Shop").fromProgram(name);
+        client.await(client.frontDesk().deploy(name, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+        client.await(client.create(site.nameInShard(0), Till.class, shop.onKernel(0)));
+
+        Promise<String> version = createAroundTheLoss(shop, isOrderedFirst);
+
+        assertThat(client.await(version)).startsWith("first");
+        world.settle();
+        site.tools.assertFinished(false);
+    }
+
+    @Test
+    void aCreationThatWaitedFailsIfNoSurvivorHasItsProgram() {
+        client.await(client.frontDesk().deploy(name, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+
+        Promise<String> version = createAroundTheLoss(Blueprint.of("Shop").fromProgram(name), false);
+
+        assertThat(site.failureOf(version)).isEqualTo("NoSuchProgram");
+    }
+
+    private Promise<String> createAroundTheLoss(Blueprint shop, boolean isOrderedFirst) {
+        world.isolate("south");
+        if (!isOrderedFirst) {
+            site.loseTheSouth();
+            world.run(A_WHILE);
+        }
+        Promise<String> version = client.create(site.nameInShard(1), Till.class, shop.onKernel(1))
+                .version();
+        world.run(A_WHILE);
+        if (isOrderedFirst) {
+            site.loseTheSouth();
+        }
+        site.repair();
+        return version;
     }
 
     private void count() {
