@@ -6,7 +6,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Where | What |
 |---|---|
-| The audit log | Copies have no least age, so a flood should be able to push out the last copy of a recent entry whose kernel is lost. No test has shown it yet. |
 | `override` | If a fourth survivor dies just after an override, the group should wait until that node starts, and no override ends that. A leader of 0.5.0 that inherits the survivors' shared vote should need all three voters for an election. |
 | Rollbacks | `rollback --park` through a host of 0.5.0 was once reported to make that release's ordinary rollback, and once to fail with `UnknownMethod`. |
 | Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
@@ -30,6 +29,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 
 | Suspected | What a test showed |
 |---|---|
+| A flood can push out the last copy of a recent audit entry. | It was real, and [is fixed](a-flood-pushed-out-the-last-copy.md). |
 | A feed's entry from an earlier release can be too large to read. | It is a known issue, for the second release alone: the first had no feeds, and the third has the limit. An entry of 74,000 promises of 1,400 bytes fails with `TooLarge`. |
 | A lane's object whose own step is parked might be overtaken by its kin. | It was real, for a call too, and [is fixed](../design/lanes.md#a-parked-lane-object). |
 | A true retry of `once` may get `NOT_RUN` if its own object was published between the attempts. | It was real, and [is fixed](../design/once-waits.md#two-suspected-wrong-answers). |

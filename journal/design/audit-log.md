@@ -82,7 +82,7 @@ At first that was the only bound, since a limit on size lets a holder erase a de
 | **A share of 16 MiB for each holder and action** | Chosen. A flood of dismissals pushes out only that holder's older dismissals, and a note says how many and until when. |
 
 These too were compared on paper. A holder could still hide which vat they ended by ending 100,000 more. The bound grows with the number of holders, whom only an administrator can add.
-Since 0.6.0 the shares remain, but only copies and entries over 90 days old are pushed out, and an action that has no room is refused. A refusal stops one holder's one action, and a new administrator can always be made.
+Since 0.6.0 the shares remain, but only the keepers' copies and entries over 90 days old are pushed out, and an action that has no room is refused. A refusal stops one holder's one action, and a new administrator can always be made.
 
 | A way on from a full share | Why not, or why |
 |---|---|
@@ -111,4 +111,4 @@ A share has no index. It remembers how far it has looked for its oldest entry, a
 ## Second reading
 
 This is an independent reading, by a model. The first four changed tests above are as strict as their promises allow: the last of them shows a promise that was narrowed, which the changelog now states.
-It found the pile of copies, the wrong outcome and the refusal of ordinary ends that are described above. Recent copies can still be pushed out though their originals may be lost, which is a [suspected bug](../bugs/suspected-bugs.md).
+It found the pile of copies, the wrong outcome and the refusal of ordinary ends that are described above. It also suspected that recent copies could be pushed out though their originals were lost, which [was so](../bugs/a-flood-pushed-out-the-last-copy.md).

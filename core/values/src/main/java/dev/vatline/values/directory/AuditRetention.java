@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to one part of the audit log, and bounds it by age and by size. Each holder has a share for each action, and an action that has no room in
- * its share is refused. Only copies, and entries past their first 90 days, are pushed out, oldest first. One note then counts those. New entries do all the trimming, a few
+ * its share is refused. Only the keepers' copies, and entries past their first 90 days, are pushed out, oldest first. One note then counts those. New entries do all the trimming, a few
  * rows each, so it needs no timer and a wrong clock cannot empty the log.
  */
 public record AuditRetention(Store store) {
@@ -128,7 +128,7 @@ public record AuditRetention(Store store) {
         add(key, entry, false);
     }
 
-    /** As {@link #add}, for an entry whose original is elsewhere. The copies of all groups count in the same shares. */
+    /** As {@link #add}, for an entry that a kernel also keeps a copy of. The copies of all groups count in the same shares. */
     public void addCopy(Key key, AuditEntry entry) {
         add(key, entry, true);
     }

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -262,6 +263,26 @@ class LostAuditEntriesTest {
         assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).contains("p0");
     }
 
+    /** The flood fits the share of each kernel that is left. */
+    @Test
+    @Tag("long")
+    void aFloodThroughOtherKernelsDoesNotPushOutTheLastCopyOfADeed() {
+        deployShop(clientOn(6));
+        world.run(A_WHILE);
+        abandonTheSouth();
+
+        var reach = Optional.of(List.of("x".repeat((int) (AuditRetention.SHARE_BYTES / 8))));
+        for (int kernel = 0; kernel < 6; kernel++) {
+            Client client = clientOn(kernel);
+            for (int number = 0; number < 5; number++) {
+                client.await(client.frontDesk().deploy("p" + kernel + number, ShopJars.FIRST, Intent.DEPLOY, reach));
+            }
+        }
+        world.run(A_WHILE);
+
+        assertThat(entriesOf(world)).extracting(AuditLog.Line::subject).containsOnlyOnce("shop");
+    }
+
     @Test
     void aChangeThatTheLogHasNoRoomForIsNotMadeUntilAnotherHolderMakesIt() {
         Client client = world.client("east");
@@ -399,6 +420,12 @@ class LostAuditEntriesTest {
         AdminReply reply = world.await(world.operator("east").ask(request));
         assertThat(reply).isInstanceOf(wanted);
         return wanted.cast(reply);
+    }
+
+    private Client clientOn(int kernel) {
+        return world.clientProcess(
+                        "script-" + kernel, world.map().kernel(kernel).region(), options -> options.onKernel(kernel))
+                .client();
     }
 
     private static void deployShop(Client client) {
