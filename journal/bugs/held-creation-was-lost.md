@@ -24,6 +24,7 @@ If the builder's kernel or the name's is abandoned and the vat survives, it is l
 
 **What is left.** If the vat has moved and its builder's kernel is abandoned, nobody hears how its constructor ends. If that then throws, the name stays
 taken by a vat that refuses every call, until it is ended. The failure is listed.
+The repairs could ask such a vat whether it has been constructed, and end it if not. That was considered and not built: it needs a message that no program sees, and one that passed the constructor's call would end a sound account.
 
 **A test that changed.** `itKeepsItsPlacementOrFailsAfterItsKernelIsLost` demanded that a creation be placed anew if its kernel was lost, which took the second copy.
 `itIsLostWithItsKernel*` demands that its creator is told and its name is free, as for any vat there.

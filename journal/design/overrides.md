@@ -78,6 +78,7 @@ two voters and two learners, or a learner that has the best log. `SurvivorsTest.
 
 The mark uses the form of a move's shared vote, which no move gives to three voters. So no packet changes, and 0.5.0 reads it as needing all three. A leader of 0.5.0 neither sets it nor waits for the learners.
 If one of the three is lost in those moments, the group needs another override. If a fourth survivor is, the group waits until that node starts, on any folder.
+A second override could not drop it instead. Of six replicas only three would then be present, and the first rule refuses that, so the operator would have to start an empty node all the same.
 
 After this change, 68,000 fresh runs of `GateStorm` and 32,000 with operators lost nothing. Two stalled, and do so without it too. Seed 930003350 waited for an operator beside two empty disks of three.
 Seed 960007807 is the known wait after a snapshot, as below.
