@@ -43,7 +43,7 @@ An interruption anywhere leaves a cluster that the same request finishes. The co
 
 The id is the fingerprint that hellos, welcomes and services' call ids already carried, so no format changed. The settings give its upper half. The lower half is zero until the first token's change draws it.
 Without that, two foundings from one configuration would have one fingerprint, now that no digest is in it: their folders would mix, and their call ids repeat. A node whose configuration gives the whole id refuses the permit.
-The digest of an earlier release gives the whole id too, so those clusters need no new line. So does `restored`, which is random.
+The digest of an earlier release gives the whole id too, so those clusters need no new line. So does a `restored` line for a backup from [before version 7](../bugs/two-restores-had-one-id.md).
 
 **What no node can know.** In one history, nine new machines are to be founded. In the other, a cluster's nine machines have started without their volumes. With no `id`, both have the same files and get the same packets.
 So `init` founds both. The second cluster refuses the first one's tokens, and each refuses the other's nodes, so no old client writes to it and the real folders are unharmed.

@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.FromNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -46,6 +47,9 @@ final class KernelChoice {
 
     /** Whether a node is of the cluster that answered first. One that is restored keeps its name, but not its map. */
     boolean isSameCluster(long nodesFingerprint) {
+        if (nodesFingerprint == FromNode.Welcome.BEFORE_INIT) {
+            return true;
+        }
         fingerprint = Objects.requireNonNullElse(fingerprint, nodesFingerprint);
         return fingerprint == nodesFingerprint;
     }

@@ -26,7 +26,7 @@ class LocalRestoreTest {
             ClusterPlan.USUAL_REGIONS.stream()
                     .map(region -> new Founding.Founder(region + "-1", region, new Address(region, 1)))
                     .toList(),
-            new Origin(1, 1, 3, List.of("eu", "us", ">0")));
+            new Origin(1, 1, false, 3, List.of("eu", "us", ">0")));
 
     @Test
     void aRegionWithOnlyFollowersIsKept() {

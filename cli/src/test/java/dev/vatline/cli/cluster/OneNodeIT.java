@@ -66,6 +66,9 @@ class OneNodeIT {
         vatline.succeed("restore saved node.toml");
         start();
         assertThat(vatline.run("status --wait 5" + as("new")).output()).contains("knows no token");
+        assertThat(vatline.succeed("init node.toml twin").output())
+                .contains("id = ")
+                .doesNotContain(founded.substring(founded.indexOf("id = ")));
 
         loseTheFolder();
         configure(lines.substring(lines.indexOf("restored = ")) + founded.substring(founded.indexOf("id = ")));

@@ -49,7 +49,7 @@ public record Manifest(
     }
 
     public Origin origin() {
-        return Origin.of(id, metadata.map());
+        return Origin.of(id, metadata.map(), rowFormat);
     }
 
     public long bytes() {

@@ -10,6 +10,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.RequiredRoles;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.metadata.MetadataChange;
+import dev.vatline.node.metadata.ClusterId;
 import dev.vatline.node.metadata.Self;
 import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.platform.Accepted;
@@ -111,9 +112,10 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     /** Answers the hello of a client that has this version of the map. */
     ClientPort welcome(long mapVersion) {
         home.ports.add(this);
+        long clusterId = self.metadata().fingerprint();
         send(new FromNode.Welcome(
                 self.id(),
-                self.metadata().fingerprint(),
+                ClusterId.isWhole(clusterId) ? clusterId : FromNode.Welcome.BEFORE_INIT,
                 told.version() > mapVersion ? told : null,
                 version,
                 acceptor.mostPacketBytes(),

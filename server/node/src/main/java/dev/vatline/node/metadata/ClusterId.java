@@ -6,8 +6,8 @@ import java.nio.charset.StandardCharsets;
 
 /**
  * A cluster's id is its {@linkplain ClusterMetadata#fingerprint fingerprint}. The upper half comes from the {@code [cluster]} settings. The lower half is zero
- * until {@code init} draws it, so two foundings from one configuration refuse each other. A configuration that names a backup or a first token
- * has something random of its own, and gives the whole id.
+ * until {@code init} draws it, so two foundings from one configuration refuse each other. A configuration that names a first token, or a backup
+ * from before cluster version 7, gives the whole id.
  */
 public final class ClusterId {
     private static final long DRAWN_BITS = 0xFFFF_FFFFL;

@@ -76,7 +76,8 @@ public final class Founding {
             List<Founder> founders,
             @Nullable Origin origin) {
         ClusterMetadata full = metadata(cluster, layout, oldDigest == null ? "" : oldDigest, founders, origin);
-        long id = oldDigest == null && origin == null ? ClusterId.settingsOf(full.fingerprint()) : full.fingerprint();
+        boolean isIdDrawn = oldDigest == null && (origin == null || origin.isIdDrawn());
+        long id = isIdDrawn ? ClusterId.settingsOf(full.fingerprint()) : full.fingerprint();
         return new ClusterMetadata(
                 id, layout, full.map(), full.keepers(), full.firstMembers(), List.of(), full.restoredKernels());
     }

@@ -1,6 +1,7 @@
 package dev.vatline.node.metadata;
 
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.platform.wire.Alias;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.Replaced;
@@ -21,29 +22,32 @@ import org.jspecify.annotations.Nullable;
  * 5f3a09c2d1e84b67-0c41d7e29ab35f68 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
  *
  * @param attempt tells restores of one backup apart. Clusters that earlier releases restored have {@link #NO_ATTEMPT}.
+ * @param isIdDrawn whether {@code init} draws part of the {@link ClusterId}, so that a line which is used twice founds two
+ *     clusters. Its text then has a plus before the attempt.
  * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead, and an
  *     alias has {@code >} and its heir's number, or {@code >>} if frames were stranded in it.
  */
-public record Origin(long backup, long attempt, int directoryKernels, List<String> regions) {
+public record Origin(long backup, long attempt, boolean isIdDrawn, int directoryKernels, List<String> regions) {
     public static final long NO_ATTEMPT = 0;
 
-    private static final Pattern NUMBERS = Pattern.compile("(\\p{XDigit}{16})(?:-(\\p{XDigit}{16}))?");
+    private static final Pattern NUMBERS = Pattern.compile("(\\p{XDigit}{16})(?:([-+])(\\p{XDigit}{16}))?");
     private static final Pattern RUN = Pattern.compile("([^*]+)\\*([1-9][0-9]{0,4})");
 
     private static final Pattern HEIR = Pattern.compile("(@|>>?)(0|[1-9][0-9]{0,4})");
 
-    public static Origin of(long backup, ClusterMap map) {
+    /** Before version 7 a node may go back to release 0.6.0, which takes the whole id from the line. */
+    public static Origin of(long backup, ClusterMap map, int clusterVersion) {
         List<String> regions = new ArrayList<>(
                 map.kernels().stream().map(ClusterMap.ReplicaSet::region).toList());
         map.heirs().forEach(heir -> regions.set(heir.abandoned(), "@" + heir.kernel()));
         map.aliases()
                 .forEach(alias -> regions.set(
                         alias.kernel(), (alias.hasStranded() ? ">>" : ">") + map.successorOf(alias.kernel())));
-        return new Origin(backup, NO_ATTEMPT, map.directoryKernels(), List.copyOf(regions));
+        return new Origin(backup, NO_ATTEMPT, clusterVersion >= Versions.V7, map.directoryKernels(), List.copyOf(regions));
     }
 
     public Origin inAttempt(long number) {
-        return new Origin(backup, number, directoryKernels, regions);
+        return new Origin(backup, number, isIdDrawn, directoryKernels, regions);
     }
 
     /** An attempt that no other restore has. */
@@ -96,7 +100,8 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
         int directoryKernels = Integer.parseInt(words[1]);
         Origin origin = new Origin(
                 HexFormat.fromHexDigitsToLong(numbers.group(1)),
-                numbers.group(2) == null ? NO_ATTEMPT : HexFormat.fromHexDigitsToLong(numbers.group(2)),
+                numbers.group(3) == null ? NO_ATTEMPT : HexFormat.fromHexDigitsToLong(numbers.group(3)),
+                "+".equals(numbers.group(2)),
                 directoryKernels,
                 List.copyOf(regions));
         boolean fits = directoryKernels <= regions.size()
@@ -108,7 +113,7 @@ public record Origin(long backup, long attempt, int directoryKernels, List<Strin
 
     public String text() {
         StringBuilder text = new StringBuilder("%016x".formatted(backup));
-        text.append(attempt == NO_ATTEMPT ? "" : "-%016x".formatted(attempt))
+        text.append(attempt == NO_ATTEMPT ? "" : "%c%016x".formatted(isIdDrawn ? '+' : '-', attempt))
                 .append(' ')
                 .append(directoryKernels);
         int start = 0;

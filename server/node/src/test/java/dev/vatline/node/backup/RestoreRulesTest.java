@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Versions;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.metadata.ClusterId;
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.node.metadata.Founding;
 import dev.vatline.node.metadata.Layout;
@@ -69,8 +70,29 @@ class RestoreRulesTest {
     void theLineOfAnEarlierReleaseKeepsItsClusterButRestoresNoOther() {
         Origin old = Origin.parse("0000000000000005 9 a*3 b*3 c*3");
 
-        assertThat(old).isEqualTo(manifest.origin());
+        assertThat(old).isEqualTo(originAt(Versions.V5));
         assertThatThrownBy(() -> check(Placement.SPREAD, old, false)).hasMessageContaining("is not for this backup");
+    }
+
+    @Test
+    void aLineThatIsUsedTwiceFoundsTwoClusters() {
+        Origin line = Origin.parse(originAt(Versions.V7).inAttempt(7).text());
+        long settings = metadata(Placement.SPREAD, line).fingerprint();
+
+        assertThat(ClusterId.agree(ClusterId.drawn(settings, "one"), ClusterId.drawn(settings, "other")))
+                .isFalse();
+    }
+
+    @Test
+    void theLineForABackupOfVersionSixIsAsTheLastReleaseReadsIt() {
+        Origin line = originAt(Versions.V6).inAttempt(7);
+
+        assertThat(line.text()).isEqualTo("0000000000000005-0000000000000007 9 a*3 b*3 c*3");
+        assertThat(ClusterId.isWhole(metadata(Placement.SPREAD, line).fingerprint())).isTrue();
+    }
+
+    private Origin originAt(int version) {
+        return new Manifest(5, Instant.EPOCH, manifest.metadata(), List.of(), version, List.of()).origin();
     }
 
     private void check(Placement placement, Origin from, boolean allowsRegion) {

@@ -44,6 +44,9 @@ public sealed interface FromNode {
             int mostPacketBytes,
             List<String> unclearNames)
             implements FromNode {
+        /** The fingerprint of a cluster that has no id yet. Only a node's own clients can meet one. */
+        public static final long BEFORE_INIT = 0;
+
         private void write(Encoder out) {
             out.number(node)
                     .number(fingerprint)

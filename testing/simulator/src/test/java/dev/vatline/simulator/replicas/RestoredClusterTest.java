@@ -11,6 +11,7 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,15 +23,29 @@ class RestoredClusterTest {
     void aClientOfTheOldClusterEnds() {
         Client client = world.client("east");
         client.await(Traffic.create(client, "tally", 0));
-        Host restored = nodeThatOnlyWelcomes(world.node("east-0").metadata().fingerprint() + 1);
+        replaceAllNodesWith(nodeThatOnlyWelcomes(world.node("east-0").metadata().fingerprint() + 1));
+        world.runUntil(client.ended()::isDone);
+
+        assertThat(client.ended().join().type()).isEqualTo("SessionEnded");
+    }
+
+    /** A node's poster connects before {@code init} has drawn the id, and must go on afterwards. */
+    @Test
+    void aWelcomeFromBeforeInitEndsNoClient() {
+        Client client = world.client("east");
+        client.await(Traffic.create(client, "tally", 0));
+        replaceAllNodesWith(nodeThatOnlyWelcomes(FromNode.Welcome.BEFORE_INIT));
+
+        assertThat(world.runUntil(client.ended()::isDone, Duration.ofSeconds(10)))
+                .isFalse();
+    }
+
+    private void replaceAllNodesWith(Host restored) {
         world.settle();
         for (SimulatedNode node : world.nodes()) {
             world.network().readdress(node.host(), restored);
             node.crash();
         }
-        world.runUntil(client.ended()::isDone);
-
-        assertThat(client.ended().join().type()).isEqualTo("SessionEnded");
     }
 
     private Host nodeThatOnlyWelcomes(long fingerprint) {
@@ -39,9 +54,14 @@ class RestoredClusterTest {
                 Host.addressOf(host.name()),
                 world.clientProcess("its-loop", "east").loop(),
                 _ -> new Connection.Listener() {
+                    private boolean hasWelcomed;
+
                     @Override
                     public void received(Connection connection, byte[] packet) {
-                        connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0, List.of()).encode());
+                        if (!hasWelcomed) {
+                            hasWelcomed = true;
+                            connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0, List.of()).encode());
+                        }
                     }
 
                     @Override
