@@ -43,7 +43,8 @@ public record Origin(long backup, long attempt, boolean isIdDrawn, int directory
         map.aliases()
                 .forEach(alias -> regions.set(
                         alias.kernel(), (alias.hasStranded() ? ">>" : ">") + map.successorOf(alias.kernel())));
-        return new Origin(backup, NO_ATTEMPT, clusterVersion >= Versions.V7, map.directoryKernels(), List.copyOf(regions));
+        return new Origin(
+                backup, NO_ATTEMPT, clusterVersion >= Versions.V7, map.directoryKernels(), List.copyOf(regions));
     }
 
     public Origin inAttempt(long number) {

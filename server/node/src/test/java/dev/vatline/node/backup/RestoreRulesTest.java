@@ -88,7 +88,8 @@ class RestoreRulesTest {
         Origin line = originAt(Versions.V6).inAttempt(7);
 
         assertThat(line.text()).isEqualTo("0000000000000005-0000000000000007 9 a*3 b*3 c*3");
-        assertThat(ClusterId.isWhole(metadata(Placement.SPREAD, line).fingerprint())).isTrue();
+        assertThat(ClusterId.isWhole(metadata(Placement.SPREAD, line).fingerprint()))
+                .isTrue();
     }
 
     private Origin originAt(int version) {

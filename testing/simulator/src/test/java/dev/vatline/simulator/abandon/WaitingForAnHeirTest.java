@@ -115,8 +115,8 @@ class WaitingForAnHeirTest {
             site.loseTheSouth();
             world.run(A_WHILE);
         }
-        Promise<String> version = client.create(site.nameInShard(1), Till.class, shop.onKernel(1))
-                .version();
+        Promise<String> version =
+                client.create(site.nameInShard(1), Till.class, shop.onKernel(1)).version();
         world.run(A_WHILE);
         if (isOrderedFirst) {
             site.loseTheSouth();

@@ -60,7 +60,8 @@ class RestoredClusterTest {
                     public void received(Connection connection, byte[] packet) {
                         if (!hasWelcomed) {
                             hasWelcomed = true;
-                            connection.send(new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0, List.of()).encode());
+                            connection.send(
+                                    new FromNode.Welcome(0, fingerprint, null, Versions.V5, 0, List.of()).encode());
                         }
                     }
 
