@@ -83,7 +83,7 @@ Leads changed about a hundred times in those five minutes. Many came back after 
 | 9b2ba52e4 | **2,001** | **3,837** | 4,615 | 8.9 |
 | The same, running ahead (target 1,040) | 2,425 | 4,662 | 5,487 | 8.5 |
 
-**At full size the new build is much slower than 0.6.0, and that is open.** Twelve nodes that led no kernel each sent 18,000 to 66,000 packets a second, of about 75 bytes, where a usual node sends 3,000. That began with the load, grew for 40 s, and ended with the load.
+**At full size that build was much slower than 0.6.0.** [The fix and its runs](../bugs/an-idle-node-was-everybodys-funnel.md) came later. Twelve nodes that led no kernel each sent 18,000 to 66,000 packets a second, of about 75 bytes, where a usual node sends 3,000. That began with the load, grew for 40 s, and ended with the load.
 They sent 600,000 of the cluster's 2.1 million a second. On 30 machines, nodes that led nothing did no such thing. No build between 5aeaba948 and 9b2ba52e4 ran on this cluster, and nor did the relay.
 
 **The probable cause is that each of those nodes became the [funnel](../design/funnels.md) of much of its region.** This is from reading, and no packets were counted by kind. `Crowding.asked` agrees for any node that is twice as busy, and counts only the packets of its own kernels.
