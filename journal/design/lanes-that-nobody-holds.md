@@ -74,7 +74,7 @@ The kernel reads the lane from the request, so clients of 0.6.0 are covered too.
 | A break from before the raise to version 7 ended when the vat let go after it | Only a new note held its entry | An old note takes its hold when the entry would go. |
 | A refusal on a `lookup`, or on a lane in a result, may leave the next `service` whole | A client flushes only results of `service`, and a vat cannot tell that an unsettled promise is a lane | It is open. The manual says so, and `BrokenLanesTest.aClientThatWasRefusedOnALookup*` shows it. |
 
-The hold is no longer exact past the 99th target. It can end early if one of those targets takes its message late, as a stopped object does. To drop the holds that do not fit was rejected, since that loses the order with no fault. A turn still pays one act for each lane that it passes to its own objects, and five for each lane in a result.
+Past the 99th target the hold could then end early, which [later steps now prevent](../bugs/a-late-object-lost-its-lanes-order.md). To drop the holds that do not fit was rejected, since that loses the order with no fault. A turn still pays one act for each lane that it passes to its own objects, and five for each lane in a result.
 
 Lanes are renewed in the last survey, and ask for no other. Otherwise a vat that keeps calling a lost service would keep the command from ending. So a break that a vat notes after that survey needs another run.
 

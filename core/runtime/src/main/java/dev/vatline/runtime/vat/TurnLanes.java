@@ -16,6 +16,7 @@ import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +27,8 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 
 /**
  * Gives a vat one reference for each lane, so that E-order covers all its calls there. The kernel finds a reference that the vat
@@ -42,8 +45,20 @@ final class TurnLanes {
     /** Goes to an own object behind a message that has a lane. Release 0.6.0 refuses it, which shows as well that it has arrived. */
     private static final Value PASSED = Values.message("service.passed", List.of(), NamesOnly.SCOPE);
 
-    /** Each of these messages costs a turn three of its acts. So the last one stands for all further targets, which share its inbox. */
+    /**
+     * Each of these messages costs a turn three of its acts. So the last one stands for all further targets, which share its inbox. One
+     * of those may yet take its message late, so from cluster version 7 on, steps of {@link #PASSING} then send to each.
+     */
     private static final int MOST_PASSED = 100;
+
+    private static final String PASSING = "service.passing";
+
+    /** The references of this step are the promise that it awaits, the lane, and the targets that are still to be sent to. */
+    private static final Value PASSING_STEP = Values.message(PASSING, List.of(), NamesOnly.SCOPE);
+
+    private static final int TARGETS_IN_A_STEP = 100;
+
+    private static final Set<String> OWN_STEPS = Set.of(FLUSHED, PASSING);
 
     private final TurnScope scope;
     private final List<Act> acts;
@@ -146,9 +161,6 @@ final class TurnLanes {
             } else if (act instanceof Act.Send(long target, Value message, long _) && message.references().length > 0) {
                 Set<Long> lanes = lanesIn(message.references());
                 if (!lanes.isEmpty() && isOwn(target, made)) {
-                    if (byOwnTarget.size() == MOST_PASSED && !byOwnTarget.containsKey(target)) {
-                        byOwnTarget.put(target, byOwnTarget.pollLastEntry().getValue());
-                    }
                     byOwnTarget
                             .computeIfAbsent(target, _ -> new LinkedHashSet<>())
                             .addAll(lanes);
@@ -157,13 +169,63 @@ final class TurnLanes {
                 }
             }
         }
-        byOwnTarget.forEach((target, lanes) -> {
-            long delivered = trail(target, PASSED);
-            lanes.forEach(lane -> holdUntil(delivered, lane));
-        });
+        holdUntilDelivered(byOwnTarget);
         // Nothing says who gets a result. Each promise here adds a hop, so the second settles after a result in this
         // kernel.
         resolved.forEach(lane -> holdUntil(promiseFor(promiseFor(lane)), lane));
+    }
+
+    private void holdUntilDelivered(SequencedMap<Long, Set<Long>> lanesByTarget) {
+        Map<Long, List<Long>> restByLane = new LinkedHashMap<>();
+        int sent = 0;
+        for (Map.Entry<Long, Set<Long>> each : lanesByTarget.entrySet()) {
+            if (++sent < MOST_PASSED) {
+                long delivered = trail(each.getKey(), PASSED);
+                each.getValue().forEach(lane -> holdUntil(delivered, lane));
+            } else {
+                each.getValue()
+                        .forEach(lane -> restByLane
+                                .computeIfAbsent(lane, _ -> new ArrayList<>())
+                                .add(each.getKey()));
+            }
+        }
+        if (restByLane.isEmpty()) {
+            return;
+        }
+        long delivered = trail(lanesByTarget.lastEntry().getKey(), PASSED);
+        restByLane.forEach((lane, targets) -> {
+            if (scope.delivery().hasSweptKin()) {
+                targets.stream()
+                        .gather(Gatherers.windowFixed(TARGETS_IN_A_STEP))
+                        .forEach(some -> {
+                            Act.Await step = passing(scope.delivery(), delivered, lane, some);
+                            scope.add(step, step.message().sizeBytes());
+                        });
+            } else {
+                holdUntil(delivered, lane);
+            }
+        });
+    }
+
+    private static Act.Await passing(Delivery delivery, long promise, long lane, List<Long> targets) {
+        long[] awaited = {promise};
+        long[] names = LongStream.concat(
+                        LongStream.of(promise, lane), targets.stream().mapToLong(Long::longValue))
+                .toArray();
+        Value step = Step.withoutResult(PASSING_STEP.withReferences(names));
+        return new Act.Await(
+                delivery.freshStep(awaited, Act.Await.NEVER), delivery.object(), step, awaited, 1, Act.Await.NEVER);
+    }
+
+    private static Turn sendBehindPasses(Delivery delivery) {
+        long[] names = delivery.message().references();
+        List<Act> acts = new ArrayList<>();
+        for (int i = 2; i < names.length; i++) {
+            long delivered = delivery.fresh(Names.Kind.PROMISE);
+            acts.add(new Act.Send(names[i], PASSED, delivered));
+            acts.add(passing(delivery, delivered, names[1], List.of()));
+        }
+        return new Turn(acts, Outcome.Data.NOTHING);
     }
 
     private boolean isOwn(long target, Set<Long> made) {
@@ -216,8 +278,7 @@ final class TurnLanes {
     /** Whether a delivery is one of those that this class makes, and so runs none of the program's code. */
     static boolean owns(Delivery delivery) {
         return delivery.isContinuation()
-                ? delivery.message().references().length == 2
-                        && Values.methodOf(delivery.message()).equals(FLUSHED)
+                ? delivery.message().references().length >= 2 && OWN_STEPS.contains(Values.methodOf(delivery.message()))
                 : !delivery.isIdle()
                         && delivery.message().sizeBytes() == PASSED.sizeBytes()
                         && PASSED.equals(delivery.message());
@@ -229,6 +290,9 @@ final class TurnLanes {
             return new Turn(List.of(), Outcome.Data.NOTHING);
         }
         Outcome outcome = delivery.outcome(delivery.message().references()[0]);
+        if (Values.methodOf(delivery.message()).equals(PASSING)) {
+            return sendBehindPasses(delivery);
+        }
         long lane = delivery.message().references()[1];
         Outcome.Failure broken = LaneName.breakShownBy(outcome, delivery.settled(lane));
         boolean isKnown = ValueReader.listSize(delivery.message()) == FLUSH_STEP_ITEMS

@@ -7,26 +7,39 @@ import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.link.Gate;
+import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
+import dev.vatline.values.References;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.wire.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls on a result of {@code service} that has not settled keep their place, though no program holds that result. */
 class UnsettledLanesTest {
@@ -54,6 +67,16 @@ class UnsettledLanesTest {
 
         /** Has its account make two calls, of which one gets its lane in this way. */
         Promise<Void> payTwice(Way way, @Nullable Ledger given);
+
+        /** Passes its lane to its account among many others, behind a message that carries the hub. */
+        Promise<Void> passAmongMany();
+
+        /** Has its account wait for a slip. */
+        Promise<Void> promiseSlip();
+
+        Promise<Void> giveSlip();
+
+        Promise<Void> book();
     }
 
     interface Desk extends Remote {
@@ -67,7 +90,11 @@ class UnsettledLanesTest {
 
         void askAndBook();
 
-        void ignore(Ledger lane);
+        void ignore(Remote reference);
+
+        void bookSecond(Ledger lane);
+
+        void bookSecondBy(Promise<Slip> slip);
 
         Promise<Void> bookBy(Promise<Slip> slip);
 
@@ -89,7 +116,18 @@ class UnsettledLanesTest {
         }
 
         @Override
-        public void ignore(Ledger lane) {}
+        public void ignore(Remote reference) {}
+
+        @Override
+        public void bookSecond(Ledger lane) {
+            var _ = lane.book(1, null);
+        }
+
+        @Override
+        public void bookSecondBy(Promise<Slip> slip) {
+            count = 1;
+            var _ = bookBy(slip);
+        }
 
         @Override
         public void askAndBook() {
@@ -132,6 +170,40 @@ class UnsettledLanesTest {
     static final class Branch extends Durable<Void> implements Hub {
         private final Account account = new Books();
         private final Desk clerk = new Clerk();
+        private @Nullable Resolver<Slip> owed;
+
+        @Override
+        public Promise<Void> passAmongMany() {
+            Ledger lane = directory().service(NAME, Ledger.class, "ann");
+            for (int i = 0; i < 1000; i++) {
+                export(Account.class, new Books()).ignore(lane);
+                if (i == 700) {
+                    account.ignore(this);
+                    account.bookSecond(lane);
+                }
+            }
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> promiseSlip() {
+            Deferred<Slip> slip = newPromise();
+            owed = slip.resolver();
+            account.bookSecondBy(slip.promise());
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> giveSlip() {
+            Objects.requireNonNull(owed).resolve(new Slip(directory().service(NAME, Ledger.class, "ann")));
+            return Promise.done();
+        }
+
+        @Override
+        public Promise<Void> book() {
+            var _ = directory().service(NAME, Ledger.class, "ann").book(0, null);
+            return Promise.done();
+        }
 
         @Override
         public Account account() {
@@ -202,6 +274,62 @@ class UnsettledLanesTest {
         world.run(SECOND.multipliedBy(5));
 
         assertThat(booked).isEmpty();
+    }
+
+    @Test
+    void aLaneThatOneOfManyOwnObjectsTakesLateKeepsItsOrder() {
+        Hub hub = client.await(hubInKernel(0, "hub"));
+        long late = References.handleOf(hub).name();
+
+        assertOrderKeptDespite(hub, frame -> carries(frame, late), Hub::passAmongMany);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the hold on a lane in a result does not wait for another kernel",
+            withExceptions = AssertionError.class)
+    void aLaneInAResolutionThatComesLateAfterAMoveKeepsItsOrder() {
+        Hub hub = client.await(hubInKernel(2, "hub"));
+        client.await(hub.promiseSlip());
+        client.await(client.frontDesk().move(Move.to("hub", 0, Move.Authority.FORCED)));
+        world.run(SECOND);
+
+        assertOrderKeptDespite(
+                hub,
+                frame -> frame instanceof Frame.Resolved told
+                        && told.answer().outcome() instanceof Outcome.Data data
+                        && data.references().length > 0,
+                Hub::giveSlip);
+    }
+
+    /** The vat passes its lane on, and then asks for it again and calls it in a pause. Only then does its account get the lane. */
+    private void assertOrderKeptDespite(Hub hub, Predicate<Frame> isLate, Function<Hub, Promise<Void>> pass) {
+        Gate gate = FieldSupport.extraction().fieldValue("protocol.links.gate", Gate.class, world.kernel(0));
+        RunQueue agenda = FieldSupport.extraction().fieldValue("agenda", RunQueue.class, gate);
+        List<Long> held = new ArrayList<>();
+        gate.lacksHeap = envelope -> isLate.test(envelope.frame()) && held.add(envelope.position());
+        client.await(pass.apply(hub));
+        world.run(SECOND.multipliedBy(5));
+        pause(true);
+        world.run(SECOND.multipliedBy(5));
+        client.await(hub.book());
+        gate.lacksHeap = _ -> false;
+        held.forEach(position -> agenda.add(RunQueue.Kind.REQUEST, position));
+        client.await(hubInKernel(0, "waker"));
+        world.run(SECOND.multipliedBy(5));
+        pause(false);
+        world.runUntil(() -> booked.size() == 2);
+
+        assertThat(booked).containsExactly(0, 1);
+    }
+
+    private Hub hubInKernel(int kernel, String name) {
+        return client.create(name, Hub.class, Blueprint.of(Branch.class).onKernel(kernel));
+    }
+
+    private static boolean carries(Frame frame, long name) {
+        return frame instanceof Call call
+                && call.steps().first().copies().stream().anyMatch(copy -> copy.name() == name);
     }
 
     @ParameterizedTest
