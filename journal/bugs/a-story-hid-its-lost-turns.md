@@ -17,7 +17,10 @@ always had it.
 **Fix.** Each page has `mayLackTurns`, which `vatline history` and the console put into words. A reader of 0.6.0 skips the new component,
 and a page from a node of 0.6.0 reads as false.
 
-**Left.** Nothing says which keys the lost kernel had, so a story that begins later in that shard has the note too. A story in another
-shard lacks the turns that the lost vats had not yet filed, and has no note.
+**Other shards.** A story in another shard lacks the turns that the lost vats had not yet filed, and at first had no note. No survivor can tell which stories those
+are. In one history a client in the lost region made a recorded call just after the region was cut off, and in another it made none. Every surviving row is the
+same in both. So once any kernel has been abandoned, every story has the note.
 
-**Tests.** `StoryOutOfReachTest.onlyAStoryThatAnAbandonedKernelFiledSaysThatItMayLackTurns`, and `HistoryCommandTest` for the words.
+**Cost.** The note stays for good, since the map does not say when a kernel was abandoned. With that time, it could end with the retention.
+
+**Tests.** `StoryOutOfReachTest.aStoryThat*`, and `HistoryCommandTest` for the words. The first no longer demands that another shard's story has no note.

@@ -47,8 +47,7 @@ public final class HistoryCommand extends Connected {
                         .map(Labels::harmless)
                         .collect(Collectors.joining("\n"));
         return mayLackTurns
-                ? lines
-                        + "\nNote: the kernel that filed this key was abandoned, so any turns from before that may be missing."
+                ? lines + "\nNote: a kernel was abandoned, so any turns from before that may be missing."
                 : lines;
     }
 

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The one subscriber of the history's topic. It keeps each recorded turn at the shard of its story's key, until the retention ends.
@@ -87,10 +88,10 @@ record HistoryIndex(Table<Place, byte[]> stories, Table<Age, Place> ages, Hosts 
             }
             next = page.hasMore() ? Optional.of(page.rest()) : Optional.empty();
         }
-        // A shard leaves the kernel of its own number only when that is abandoned.
-        boolean isInherited =
-                hosts.topology().kernelOfName(key) != hosts.topology().shardOf(key);
-        return Promise.of(new Story(Batch.of(TurnNote.TOPIC, entries), next, isInherited));
+        // Any lost kernel may have had turns of any story that it had yet to file.
+        boolean mayLackTurns =
+                IntStream.range(0, hosts.topology().regions().size()).anyMatch(hosts.topology()::isAbandoned);
+        return Promise.of(new Story(Batch.of(TurnNote.TOPIC, entries), next, mayLackTurns));
     }
 
     /** It also waits for the retention to have really passed, so a clock that leaps deletes nothing. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * A page of the turns that were recorded under one key. Earlier pages have earlier milliseconds, and {@link #turnsOf} orders each.
  *
  * @param rest present if there are more
- * @param mayLackTurns whether the key's stories were once filed in a kernel that has been abandoned
+ * @param mayLackTurns whether a kernel has been abandoned, with any turns that it had filed or had yet to file
  */
 public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) {
     /** The program of a service's vat. */

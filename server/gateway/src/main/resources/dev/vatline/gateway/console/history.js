@@ -34,7 +34,7 @@ function outcome({ ending, result }) {
 
 /** @param {{turns: Turn[], hasMore: boolean, mayLackTurns: boolean}} story */
 function tell({ turns, hasMore, mayLackTurns }) {
-  const loss = "The kernel that filed this key was abandoned, so any turns from before that may be missing.";
+  const loss = "A kernel was abandoned, so any turns from before that may be missing.";
   return mayLackTurns ? [note(loss), ...list(turns, hasMore)] : list(turns, hasMore);
 }
 

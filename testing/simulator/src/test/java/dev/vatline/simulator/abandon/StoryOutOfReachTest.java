@@ -8,6 +8,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Recorded;
 import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
 import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.node.metadata.Quota;
 import dev.vatline.values.topic.Story;
@@ -89,7 +90,7 @@ class StoryOutOfReachTest {
     }
 
     @Test
-    void onlyAStoryThatAnAbandonedKernelFiledSaysThatItMayLackTurns() {
+    void aStoryThatAnAbandonedKernelFiledSaysThatItMayLackTurns() {
         site.world.heal();
         site.world.settle();
         assertThat(firstPageOf(far).mayLackTurns()).isFalse();
@@ -100,7 +101,24 @@ class StoryOutOfReachTest {
 
         assertThat(turnsOf(far)).isEqualTo(1);
         assertThat(firstPageOf(far).mayLackTurns()).isTrue();
+    }
+
+    @Test
+    void aStoryThatLostAnUnfiledTurnWithItsVatSaysThatItMayLackTurns() {
+        site.world.heal();
+        site.world.settle();
+        Client southern = site.clientOn(2);
+        Till lost = southern.await(
+                southern.create(far, Till.class, Blueprint.of(Counter.class).onKernel(2)));
+        site.freeze("south", "east");
+        southern.await(lost.pay(near, "never filed"));
+        var _ = site.world.isolate("south");
         assertThat(firstPageOf(near).mayLackTurns()).isFalse();
+
+        site.abandonTheSouth();
+
+        assertThat(turnsOf(near)).isEqualTo(TURNS);
+        assertThat(firstPageOf(near).mayLackTurns()).isTrue();
     }
 
     private Story firstPageOf(String key) {
