@@ -5,11 +5,18 @@ import java.util.List;
 
 /** What a host can read of its own kernel's topics. */
 public interface TopicReader {
-    /** The entries from one position to just before {@code next}. It has none if their vats have left. */
-    record Page(List<TopicEntry> entries, long next) {}
+    /** One step reads or deletes no more. */
+    int MOST_ENTRIES = 2000;
+
+    /**
+     * The entries from one position to just before {@code next}. It has none if their vats have left.
+     *
+     * @param programs those that each entry's vat was made with
+     */
+    record Page(List<TopicEntry> entries, List<String> programs, long next) {}
 
     TopicLog log(String topic);
 
-    /** As many as one batch has. */
-    Page read(String topic, long from);
+    /** Up to {@code most} entries, or fewer if they are large. */
+    Page read(String topic, long from, int most);
 }

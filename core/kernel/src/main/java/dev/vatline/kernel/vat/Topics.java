@@ -51,9 +51,7 @@ public final class Topics implements TopicReader {
     /** Each has rows for good. */
     static final int MOST_IN_A_KERNEL = 1000;
 
-    /** One step reads or deletes no more, or only one entry if that is larger. */
-    private static final int STEP_ENTRIES = 2000;
-
+    /** One step reads no more, or only one entry if that is larger. */
     private static final int STEP_BYTES = 256 << 10;
 
     private static final byte[] HISTORY_TABLE = TurnNote.TABLE.getBytes(StandardCharsets.UTF_8);
@@ -169,24 +167,26 @@ public final class Topics implements TopicReader {
     }
 
     @Override
-    public Page read(String topic, long from) {
+    public Page read(String topic, long from, int most) {
         List<TopicEntry> entries = new ArrayList<>();
+        List<String> programs = new ArrayList<>();
         long next = from;
         long bytes = 0;
-        for (Pointer pointer : rows.pointers(topic, from, STEP_ENTRIES)) {
+        for (Pointer pointer : rows.pointers(topic, from, MOST_ENTRIES)) {
             if (validHead(topic, pointer) == null) {
                 next = pointer.end();
             }
             for (; next < pointer.end(); next++) {
-                if (entries.size() == STEP_ENTRIES || bytes >= STEP_BYTES) {
-                    return new Page(entries, next);
+                if (entries.size() == most || bytes >= STEP_BYTES) {
+                    return new Page(entries, programs, next);
                 }
                 TopicEntry entry = rows.entry(pointer.vat(), vats.nameOf(pointer.vat()), topic, pointer.numberAt(next));
                 entries.add(entry);
+                programs.add(vats.programOf(pointer.vat()));
                 bytes += entry.length();
             }
         }
-        return new Page(entries, next);
+        return new Page(entries, programs, next);
     }
 
     /** Saves the subscribers' positions, and deletes some of what they have all passed. If more is left, the host is told again. */
@@ -225,7 +225,7 @@ public final class Topics implements TopicReader {
 
     /** Returns how far it got. */
     private long trim(String topic, long from, long to, long edition) {
-        long limit = Math.min(to, from + STEP_ENTRIES);
+        long limit = Math.min(to, from + MOST_ENTRIES);
         long next = from;
         for (Pointer pointer : rows.pointers(topic, from, (int) (limit - from))) {
             if (next >= limit) {

@@ -288,6 +288,11 @@ public final class Vats implements Mailboxes {
         return vat == null ? "" : vat.name;
     }
 
+    /** The vat must be here. */
+    String programOf(long id) {
+        return Objects.requireNonNull(vats.peek(id, 0)).program;
+    }
+
     /** Sends a kernel's own message to its host. Nobody hears the answer. */
     public void tellHost(Value message) {
         Continuation call = Continuation.toRetry(Names.host(store.kernel()), message, null, true);

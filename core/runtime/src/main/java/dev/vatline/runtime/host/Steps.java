@@ -327,6 +327,9 @@ interface Steps {
         void batchAnswered(TopicFeeder.Sent sent, Promise<?> answer);
 
         void batchRested(TopicFeeder.Sent sent);
+
+        /** From cluster version 7. */
+        void batchWithdrawn(Promise<Void> answer);
     }
 
     interface OfHistoryIndex {

@@ -2,11 +2,11 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.turn.TopicLog;
 import dev.vatline.kernel.turn.TopicReader;
+import dev.vatline.runtime.service.Service;
 import dev.vatline.values.Outcomes;
-import dev.vatline.values.Packed;
-import dev.vatline.values.Values;
 import dev.vatline.values.topic.Batch;
 import dev.vatline.values.topic.Subscriber;
 import dev.vatline.wire.Act;
@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -29,8 +30,29 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     /** For each of a topic's subscribers, the id of its batch that is under way, or {@link #IDLE}. */
     record Readers(Map<String, Long> batches, long edition) {}
 
-    /** A batch that is under way, and the position after it. */
-    record Sent(String topic, String subscriber, long id, long next) {}
+    /**
+     * A batch that is under way, and the position after it.
+     *
+     * @param size from cluster version 7 on
+     */
+    record Sent(String topic, String subscriber, long id, long next, Optional<Size> size) {
+        boolean isDivisible() {
+            return size.filter(it -> it.entries > 1).isPresent();
+        }
+
+        /** A batch may have failed for its size. That grows back slowly, so that a receiver's limit is seldom met again. */
+        int mostAfter(boolean wasTaken) {
+            return size.map(it -> wasTaken ? it.most + it.most / 8 + 1 : it.entries / 2)
+                    .map(most -> Math.clamp(most, 1, TopicReader.MOST_ENTRIES))
+                    .orElse(TopicReader.MOST_ENTRIES);
+        }
+    }
+
+    /** How many entries a batch has, and how many it was allowed. */
+    record Size(int entries, int most) {}
+
+    /** Where a subscriber's next batch begins, and how many entries it may have. */
+    private record Next(ReadPosition position, int mostEntries) {}
 
     private static final long IDLE = 0;
     private static final Duration REST = Duration.ofSeconds(5);
@@ -56,6 +78,11 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     public Promise<Void> setSubscribers(String topic, Set<String> subscribers, long edition) {
         Readers earlier = topics.get(topic);
         Readers readers = new Readers(earlier == null ? new TreeMap<>() : earlier.batches, edition);
+        readers.batches.forEach((subscriber, batch) -> {
+            if (batch != IDLE && !subscribers.contains(subscriber)) {
+                withdraw(topic, subscriber);
+            }
+        });
         readers.batches.keySet().retainAll(subscribers);
         subscribers.forEach(subscriber -> readers.batches.putIfAbsent(subscriber, IDLE));
         offer(topic, readers, Map.of());
@@ -65,18 +92,36 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     @Override
     public void batchAnswered(Sent sent, Promise<?> answer) {
         if (answer.succeeded()) {
-            goOn(sent, IDLE, new ReadPosition(sent.next, ""));
+            goOn(sent, IDLE, new Next(new ReadPosition(sent.next, ""), sent.mostAfter(true)));
+            return;
+        }
+        var failure = answer.failure().orElseThrow();
+        String trouble = Outcomes.shorten(failure.type() + ": " + failure.message(), TROUBLE_CHARS);
+        Next again = new Next(new ReadPosition(positionOf(sent).next(), trouble), sent.mostAfter(false));
+        if (sent.isDivisible()) {
+            goOn(sent, IDLE, again);
         } else {
-            var failure = answer.failure().orElseThrow();
-            String trouble = Outcomes.shorten(failure.type() + ": " + failure.message(), TROUBLE_CHARS);
-            goOn(sent, sent.id, new ReadPosition(positionOf(sent).next(), trouble));
+            goOn(sent, sent.id, again);
             hosts.after(REST).batchRested(sent);
         }
     }
 
     @Override
     public void batchRested(Sent sent) {
-        goOn(sent, IDLE, positionOf(sent));
+        goOn(sent, IDLE, new Next(positionOf(sent), sent.mostAfter(false)));
+    }
+
+    private void withdraw(String topic, String subscriber) {
+        if (isAtVersionSeven() && !subscriber.equals(Subscriber.DISCARD)) {
+            Promise<Void> answer = serviceOf(subscriber).withdraw(Subscriber.laneOf(topic, hosts.ownKernel()));
+            hosts.after(answer).batchWithdrawn(answer);
+        }
+    }
+
+    /** A service that has ended has no batch left, so that failure is not for the operator's list. */
+    @Override
+    public void batchWithdrawn(Promise<Void> answer) {
+        var _ = answer.failure();
     }
 
     /** Tells the heirs of lost shards who reads their topics. */
@@ -98,28 +143,30 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     }
 
     /** It does nothing for a subscriber that has gone since it was sent the batch, even if it is back. */
-    private void goOn(Sent sent, long batch, ReadPosition position) {
+    private void goOn(Sent sent, long batch, Next next) {
         Readers readers = topics.get(sent.topic);
         if (readers != null && readers.batches.replace(sent.subscriber, sent.id, batch)) {
-            offer(sent.topic, readers, Map.of(sent.subscriber, position));
+            offer(sent.topic, readers, Map.of(sent.subscriber, next));
         }
     }
 
-    private void offer(String topic, Readers readers, Map<String, ReadPosition> moved) {
+    private void offer(String topic, Readers readers, Map<String, Next> moved) {
         TopicLog log = kernel().log(topic);
         Map<String, ReadPosition> positions = new TreeMap<>();
         long sentBytes = 0;
         boolean isAnyLeft = false;
         boolean isOutdated = readers.edition < log.edition();
         for (Map.Entry<String, Long> batch : readers.batches.entrySet()) {
-            ReadPosition position = moved.getOrDefault(batch.getKey(), log.positionOf(batch.getKey()));
+            Next next = moved.getOrDefault(
+                    batch.getKey(), new Next(log.positionOf(batch.getKey()), TopicReader.MOST_ENTRIES));
+            ReadPosition position = next.position;
             positions.put(batch.getKey(), position);
             boolean isDue = !isOutdated && batch.getValue() == IDLE && position.next() < log.end();
             if (isDue && sentBytes < TURN_BYTES) {
-                TopicReader.Page page = kernel().read(topic, position.next());
+                TopicReader.Page page = kernel().read(topic, position.next(), next.mostEntries);
                 sentBytes +=
                         page.entries().stream().mapToLong(TopicEntry::length).sum();
-                batch.setValue(send(topic, batch.getKey(), page));
+                batch.setValue(send(topic, batch.getKey(), page, next.mostEntries));
             } else if (isDue) {
                 isAnyLeft = true;
             }
@@ -135,24 +182,32 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
     }
 
     /** Returns the batch's id. */
-    private long send(String topic, String subscriber, TopicReader.Page page) {
+    private long send(String topic, String subscriber, TopicReader.Page page, int most) {
         Promise<?> answer = page.entries().isEmpty() || subscriber.equals(Subscriber.DISCARD)
                 ? Promise.done()
-                : deliver(topic, subscriber, page.entries());
-        Sent sent = new Sent(topic, subscriber, hosts.uniqueId(), page.next());
+                : deliver(topic, subscriber, page);
+        Optional<Size> size = Optional.of(new Size(page.entries().size(), most)).filter(_ -> isAtVersionSeven());
+        Sent sent = new Sent(topic, subscriber, hosts.uniqueId(), page.next(), size);
         hosts.after(answer).batchAnswered(sent, answer);
         return sent.id;
     }
 
-    private Promise<?> deliver(String topic, String subscriber, List<TopicEntry> entries) {
+    private Promise<?> deliver(String topic, String subscriber, TopicReader.Page page) {
         if (topic.equals(TurnNote.TOPIC)) {
-            return HistoryIndex.file(entries, hosts);
+            return HistoryIndex.file(page.entries(), hosts);
         }
-        Batch batch = Batch.of(topic, entries);
-        Packed message = Packed.of(Values.message(Subscriber.RECEIVE, List.of(batch), hosts.scope()), hosts.scope());
-        return hosts.shardOf(subscriber)
-                .findService(subscriber)
-                .offer(Subscriber.laneOf(batch.topic(), hosts.ownKernel()), message);
+        List<String> programs = page.programs().stream().map(hosts::programOf).toList();
+        Batch batch = Batch.of(topic, page.entries())
+                .withPrograms(Optional.of(programs).filter(_ -> isAtVersionSeven()));
+        return serviceOf(subscriber).offer(Subscriber.laneOf(topic, hosts.ownKernel()), batch.message(hosts.scope()));
+    }
+
+    private Service serviceOf(String subscriber) {
+        return hosts.shardOf(subscriber).findService(subscriber);
+    }
+
+    private boolean isAtVersionSeven() {
+        return hosts.topology().clusterVersion() >= Versions.V7;
     }
 
     private ReadPosition positionOf(Sent sent) {

@@ -343,8 +343,8 @@ public final class GuardedDelivery implements Delivery {
             }
 
             @Override
-            public Page read(String topic, long from) {
-                return GuardedDelivery.this.read(() -> kernel.topics().read(topic, from));
+            public Page read(String topic, long from, int most) {
+                return GuardedDelivery.this.read(() -> kernel.topics().read(topic, from, most));
             }
         };
     }

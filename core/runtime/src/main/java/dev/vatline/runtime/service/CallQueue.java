@@ -16,7 +16,6 @@ import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
-import dev.vatline.values.Values;
 import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.service.ServiceInfo;
 import dev.vatline.values.service.ServicePolicy;
@@ -328,9 +327,27 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public Promise<Object> offer(String lane, Packed message) {
+        // An earlier batch is of a subscription that has ended.
+        var _ = withdraw(lane);
         Deferred<Object> answer = newPromise();
         accept(lane, message, answer.resolver());
         return answer.promise();
+    }
+
+    @Override
+    public Promise<Void> withdraw(String lane) {
+        Long last = lastInLane.get(lane);
+        if (last != null && batchAt(last, lane).isPresent()) {
+            giveUpSoon(last);
+        }
+        return Promise.done();
+    }
+
+    /** A batch has no deadline of its own. With this one it gets no further attempt, wherever it waits. */
+    private void giveUpSoon(long batch) {
+        if (!expiries.containsKey(batch)) {
+            setDeadline(batch, 0);
+        }
     }
 
     private void add(String lane, UUID key, Packed message, Resolver<Object> answer, long deadlineMillis) {
@@ -359,11 +376,14 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             tick();
         }
         if (hasDeadline) {
-            long number = lastNumber;
-            Timer timer = CurrentTurn.get()
-                    .schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
-            expiries.put(number, new Expiry(deadlineMillis, timer));
+            setDeadline(lastNumber, deadlineMillis);
         }
+    }
+
+    private void setDeadline(long number, long deadlineMillis) {
+        Timer timer =
+                CurrentTurn.get().schedule(this, Instant.ofEpochMilli(deadlineMillis), steps -> steps.expire(number));
+        expiries.put(number, new Expiry(deadlineMillis, timer));
     }
 
     private LaneLines lines() {
@@ -386,7 +406,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         }
         boolean onlyReads = Notice.ONLY_READS.isIn(reports);
         int most = Math.min(room, freePlaces());
-        List<Job> jobs = handOut(worker, onlyReads ? readyBatches(most) : nextReady(most));
+        List<Job> jobs = handOut(worker, onlyReads ? readyBatches(most) : nextReady(most), onlyReads || posts);
         if (isAnyAttemptRunning()) {
             silentTicks.put(worker, Notice.FALLS_SILENT.isIn(reports) ? -excusedTicks() : 0);
             if (!ticksQuickly) {
@@ -489,7 +509,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         ticksQuickly = delayMillis <= TICK_MILLIS;
     }
 
-    private List<Job> handOut(long worker, List<Table.Row<Long, Head>> next) {
+    /** @param takesPrograms false for a worker that may be a reader of release 0.6.0 */
+    private List<Job> handOut(long worker, List<Table.Row<Long, Head>> next, boolean takesPrograms) {
         List<Job> jobs = new ArrayList<>();
         long weight = 0;
         long mostWeight = Math.min(WorkerDesk.BATCH_BYTES, ServiceProgram.mostWeight());
@@ -518,7 +539,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 jobs.add(new Job(
                         job.number,
                         job.id,
-                        job.message,
+                        takesPrograms || !isBatch(row) ? job.message : BatchCalls.withoutPrograms(job.message),
                         Optional.of(row.value().lane()),
                         Optional.ofNullable(traces.get(job.number))));
             } else {
@@ -554,11 +575,15 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 : next;
     }
 
-    /** The lane's name spares reading most callers' messages, which can be large. */
     private boolean isBatch(Table.Row<Long, Head> head) {
-        Message job = Subscriber.mayBeFedIn(head.value().lane()) ? messages.get(head.key()) : null;
-        return job != null
-                && Values.methodOf(job.message.unpack(ServiceProgram.scope())).equals(Subscriber.RECEIVE);
+        return batchAt(head.key(), head.value().lane()).isPresent();
+    }
+
+    /** The lane's name spares reading most callers' messages, which can be large. */
+    private Optional<Packed> batchAt(long number, String lane) {
+        return Optional.ofNullable(Subscriber.mayBeFedIn(lane) ? messages.get(number) : null)
+                .map(Message::message)
+                .filter(BatchCalls::isBatch);
     }
 
     private void remove(Table<Long, Head> heads, long number, Head head) {
@@ -576,6 +601,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (!report.isFinal()) {
             if (held != null && held.worker() == worker) {
                 Failure failure = Objects.requireNonNull(report.failure());
+                if (batchAt(number, held.lane())
+                        .filter(batch -> BatchCalls.mayBeTooLarge(batch, held.attempts(), failure))
+                        .isPresent()) {
+                    giveUpSoon(number);
+                }
                 endAttempt(
                         number,
                         held.failed(

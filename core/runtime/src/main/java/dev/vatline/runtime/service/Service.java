@@ -83,4 +83,7 @@ public interface Service extends Remote {
 
     /** From a host, which has one call at a time in its lane. From cluster version 6 on. */
     Promise<Object> offer(String lane, Packed message);
+
+    /** From a host, whose batch in that lane is no longer wanted. From cluster version 7 on. */
+    Promise<Void> withdraw(String lane);
 }

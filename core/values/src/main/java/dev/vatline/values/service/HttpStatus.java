@@ -14,6 +14,10 @@ public final class HttpStatus {
                 Failure.Certainty.UNKNOWN, TYPE, Integer.toString(status), origin, Long.toString(pause.toMillis()));
     }
 
+    public static boolean isTooLarge(Failure failure) {
+        return failure.type().equals(TYPE) && failure.message().equals("413");
+    }
+
     /** How long the receiver has asked to be left alone. It is zero for any other failure. */
     public static long pauseMillis(Failure failure) {
         return failure.type().equals(TYPE) && failure.details().matches("\\d{1,18}")

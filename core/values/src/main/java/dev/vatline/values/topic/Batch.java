@@ -5,8 +5,11 @@ import dev.vatline.api.Event;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.values.NamesOnly;
+import dev.vatline.values.Packed;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
+import dev.vatline.values.Shape;
+import dev.vatline.values.Shapes;
 import dev.vatline.values.Uuids;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Requester;
@@ -18,12 +21,26 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Entries of one topic from one kernel. Their items stay as they were written, for whoever has their classes. */
-public record Batch(String topic, byte[] entries) {
+/**
+ * Entries of one topic from one kernel. Their items stay as they were written, for whoever has their classes.
+ *
+ * @param programs of each entry's vat, from cluster version 7 on. A reader of release 0.6.0 refuses a batch that has them.
+ */
+public record Batch(String topic, byte[] entries, Optional<List<String>> programs) {
     public static Batch of(String topic, List<TopicEntry> entries) {
-        return new Batch(topic, new Encoder().list(entries, TopicEntry::write).finish());
+        return new Batch(topic, new Encoder().list(entries, TopicEntry::write).finish(), Optional.empty());
+    }
+
+    public Batch withPrograms(Optional<List<String>> ofEntries) {
+        return new Batch(topic, entries, ofEntries);
+    }
+
+    /** The message that gives this to a service. */
+    public Packed message(Scope scope) {
+        return Packed.of(Values.message(Subscriber.RECEIVE, List.of(this), scope), scope);
     }
 
     /** The one in a message to a service, if that is what the message has. */
@@ -39,19 +56,34 @@ public record Batch(String topic, byte[] entries) {
         return Decoder.whole(entries, in -> in.list(TopicEntry::read));
     }
 
-    /** Throws if an item does not have this type. */
-    @SuppressWarnings({"unchecked", "NullAway"}) // No item is null.
+    /** An item that does not have this type spoils only its own event. */
     public <T> List<Event<T>> events(Type type, Scope scope) {
-        return list().stream()
-                .map(entry -> new Event<>(
-                        Uuids.keyOf(entry.id()),
-                        topic,
-                        entry.vat(),
-                        entry.number(),
-                        Instant.ofEpochMilli(entry.timeMillis()),
-                        callerOf(entry.requester()),
-                        (T) Values.decode(new Value(entry.item(), Value.EMPTY.references()), type, scope)))
+        Shape shape = Shapes.of(type);
+        List<TopicEntry> all = list();
+        return IntStream.range(0, all.size())
+                .mapToObj(index -> this.<T>event(all.get(index), programs.map(each -> each.get(index)), shape, scope))
                 .toList();
+    }
+
+    @SuppressWarnings("unchecked")
+    private <T> Event<T> event(TopicEntry entry, Optional<String> program, Shape shape, Scope scope) {
+        T item = null;
+        String problem = "it has no value";
+        try {
+            item = (T) Values.decode(new Value(entry.item(), Value.EMPTY.references()), shape, scope);
+        } catch (RuntimeException error) {
+            problem = error.toString();
+        }
+        return new Event<>(
+                Uuids.keyOf(entry.id()),
+                topic,
+                entry.vat(),
+                program,
+                entry.number(),
+                Instant.ofEpochMilli(entry.timeMillis()),
+                callerOf(entry.requester()),
+                item,
+                item == null ? Optional.of(problem) : Optional.empty());
     }
 
     /** Its events as JSON has them. */
@@ -70,10 +102,12 @@ public record Batch(String topic, byte[] entries) {
         fields.put("id", event.id().toString());
         fields.put("topic", event.topic());
         fields.put("vat", event.vat());
+        fields.put("program", event.program().orElse(null));
         fields.put("number", event.number());
         fields.put("time", event.time().toString());
         fields.put("caller", event.caller().map(Batch::plain).orElse(null));
-        fields.put("item", event.item());
+        fields.put("item", event.unreadable().isEmpty() ? event.item() : null);
+        event.unreadable().ifPresent(why -> fields.put("unreadable", why));
         return fields;
     }
 

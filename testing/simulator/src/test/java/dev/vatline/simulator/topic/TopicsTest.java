@@ -200,7 +200,7 @@ class TopicsTest {
         client.await(source.say("news", 1, 1));
         world.createService("reader", ServicePolicy.DEFAULT);
         Client wrong = world.client("east");
-        var _ = wrong.subscribe("reader", Long.class, _ -> {});
+        var _ = wrong.subscribe("reader", Long.class, events -> events.forEach(Event::item));
         subscribe("reader");
         wrong.close();
 
