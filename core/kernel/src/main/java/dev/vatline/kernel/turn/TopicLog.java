@@ -21,6 +21,11 @@ public record TopicLog(long start, long end, Map<String, ReadPosition> positions
         return positions.getOrDefault(subscriber, new ReadPosition(start, ""));
     }
 
+    /** Whether it has an entry or a subscriber. */
+    public boolean isInUse() {
+        return start < end || !positions.isEmpty();
+    }
+
     public TopicLog withEditionAtLeast(long least) {
         return new TopicLog(start, end, positions, Math.max(edition, least), wakesHost);
     }

@@ -25,6 +25,10 @@ record TopicRows(ObjectStore heap, long systemVat) {
     private static final byte HEAD = 'H';
     private static final byte ENTRY = 'E';
     private static final byte LOG = 'L';
+
+    /** Where a log goes while it is not in use, so that no scan meets it. Heads have its positions, so it is never deleted. */
+    private static final byte IDLE_LOG = 'I';
+
     private static final byte POINTER = 'P';
 
     /**
@@ -61,7 +65,7 @@ record TopicRows(ObjectStore heap, long systemVat) {
     }
 
     Map<String, Head> heads(long vat) {
-        return all(vat, HEAD, Integer.MAX_VALUE, TopicRows::readHead);
+        return all(vat, HEAD, TopicRows::readHead);
     }
 
     void put(long vat, String topic, Head head) {
@@ -94,11 +98,20 @@ record TopicRows(ObjectStore heap, long systemVat) {
     @Nullable
     TopicLog log(String topic) {
         Value row = heap.row(systemVat, key(LOG, topic));
+        row = row == null ? heap.row(systemVat, key(IDLE_LOG, topic)) : row;
         return row == null ? null : Decoder.whole(row.bytes(), TopicLog::read);
     }
 
-    Map<String, TopicLog> logs(int limit) {
-        return all(systemVat, LOG, limit, TopicLog::read);
+    Map<String, TopicLog> logsInUse() {
+        Map<String, TopicLog> logs = all(systemVat, LOG, TopicLog::read);
+        logs.values().removeIf(log -> !log.isInUse());
+        return logs;
+    }
+
+    /** From cluster version 7 on. */
+    void putIdle(String topic, TopicLog log) {
+        heap.put(systemVat, systemVat, key(LOG, topic), null);
+        put(systemVat, key(IDLE_LOG, topic), log::write);
     }
 
     void put(String topic, TopicLog log) {
@@ -134,9 +147,10 @@ record TopicRows(ObjectStore heap, long systemVat) {
         heap.put(owner, owner, key, new Value(out.finish(), Value.EMPTY.references()));
     }
 
-    private <T> Map<String, T> all(long owner, byte kind, int limit, Function<Decoder, T> reader) {
+    private <T> Map<String, T> all(long owner, byte kind, Function<Decoder, T> reader) {
         Map<String, T> byTopic = new LinkedHashMap<>();
-        for (SavedRow row : heap.rows(owner, new byte[] {kind}, new byte[] {(byte) (kind + 1)}, limit, false)) {
+        for (SavedRow row :
+                heap.rows(owner, new byte[] {kind}, new byte[] {(byte) (kind + 1)}, Integer.MAX_VALUE, false)) {
             byTopic.put(
                     new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8),
                     Decoder.whole(row.value().bytes(), reader));

@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
+import dev.vatline.base.Versions;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Invariant;
@@ -48,7 +49,7 @@ public final class Topics implements TopicReader {
     /** A move's last step visits each. */
     static final int MOST_IN_A_VAT = 100;
 
-    /** Each has rows for good. */
+    /** That are in use. Every report of the lags visits each. */
     static final int MOST_IN_A_KERNEL = 1000;
 
     /** One step reads no more, or only one entry if that is larger. */
@@ -75,7 +76,7 @@ public final class Topics implements TopicReader {
     public Outcome.@Nullable Failure check(long vat, List<Act> acts) {
         Set<String> begun = null;
         for (int i = 0; i < acts.size(); i++) {
-            if (acts.get(i) instanceof Act.Emit emit && rows.head(vat, emit.topic()) == null) {
+            if (acts.get(i) instanceof Act.Emit emit && begins(vat, emit.topic())) {
                 begun = begun == null ? new HashSet<>() : begun;
                 begun.add(emit.topic());
             }
@@ -83,13 +84,19 @@ public final class Topics implements TopicReader {
         return begun == null ? null : checkBegun(vat, begun);
     }
 
+    private boolean begins(long vat, String topic) {
+        Head head = rows.head(vat, topic);
+        return head == null || (head.isEmpty() && !log(topic).isInUse());
+    }
+
     private Outcome.@Nullable Failure checkBegun(long vat, Set<String> begun) {
-        int ofVat = rows.heads(vat).size() + begun.size();
-        if (ofVat > MOST_IN_A_VAT) {
-            return Errors.overLimit("the number of a vat's topics", ofVat, MOST_IN_A_VAT);
+        Set<String> own = rows.heads(vat).keySet();
+        long newToVat = begun.stream().filter(topic -> !own.contains(topic)).count();
+        if (newToVat > 0 && own.size() + newToVat > MOST_IN_A_VAT) {
+            return Errors.overLimit("the number of a vat's topics", own.size() + newToVat, MOST_IN_A_VAT);
         }
-        long newHere = begun.stream().filter(topic -> rows.log(topic) == null).count();
-        long ofKernel = newHere == 0 ? 0 : rows.logs(MOST_IN_A_KERNEL).size() + newHere;
+        long newHere = begun.stream().filter(topic -> !log(topic).isInUse()).count();
+        long ofKernel = newHere == 0 ? 0 : rows.logsInUse().size() + newHere;
         return ofKernel > MOST_IN_A_KERNEL
                 ? Errors.overLimit("the number of topics", ofKernel, MOST_IN_A_KERNEL)
                 : null;
@@ -146,7 +153,7 @@ public final class Topics implements TopicReader {
                 long timeMillis = rows.entry(vat, "", topic, head.first()).timeMillis();
                 append(topic, log, new Pointer(log.end(), head.next() - head.first(), vat, head.first(), timeMillis));
             } else if (log.edition() > log(topic).edition()) {
-                rows.put(topic, log);
+                save(topic, log);
             }
         });
     }
@@ -200,16 +207,16 @@ public final class Topics implements TopicReader {
             throw Invariant.broken("a subscriber's position " + least + " is outside " + log);
         }
         long start = least == log.start() ? least : trim(act.topic(), log.start(), least, log.edition());
-        rows.put(act.topic(), new TopicLog(start, log.end(), act.positions(), log.edition(), act.wakesHost()));
+        save(act.topic(), new TopicLog(start, log.end(), act.positions(), log.edition(), act.wakesHost()));
         if (start < least) {
             tellHost(act.topic());
         }
     }
 
-    /** Of each subscriber of each topic that this kernel has had. */
+    /** Of each subscriber of each topic that is in use here. */
     public List<Lag> lags() {
         List<Lag> lags = new ArrayList<>();
-        rows.logs(2 * MOST_IN_A_KERNEL).forEach((topic, log) -> {
+        rows.logsInUse().forEach((topic, log) -> {
             for (String subscriber :
                     log.positions().isEmpty() ? Set.of("") : log.positions().keySet()) {
                 ReadPosition at = log.positionOf(subscriber);
@@ -221,6 +228,14 @@ public final class Topics implements TopicReader {
             }
         });
         return lags;
+    }
+
+    private void save(String topic, TopicLog log) {
+        if (log.isInUse() || store.version() < Versions.V7) {
+            rows.put(topic, log);
+        } else {
+            rows.putIdle(topic, log);
+        }
     }
 
     /** Returns how far it got. */

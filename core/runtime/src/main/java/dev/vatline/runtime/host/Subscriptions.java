@@ -4,6 +4,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import dev.vatline.values.directory.FrontDesk.Subscription;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +25,7 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
     /** Each has a position in one row of every kernel, which every batch rewrites. */
     private static final int MOST_SUBSCRIBERS = 32;
 
-    private static final int MOST_LISTED = 10_000;
+    private static final int PAGE_ROWS = 1000;
 
     @Override
     public Promise<Void> setSubscription(String topic, String subscriber, boolean isWanted) {
@@ -70,9 +71,16 @@ record Subscriptions(Table<String, Listing> topics, Hosts hosts)
 
     @Override
     public Promise<List<Subscription>> listSubscriptionsOfShard() {
-        return Promise.of(topics.read(topics.all(), MOST_LISTED).rows().stream()
-                .flatMap(row -> row.value().subscribers.stream().map(name -> new Subscription(row.key(), name)))
-                .toList());
+        List<Subscription> all = new ArrayList<>();
+        // A topic keeps its row, for its edition, after its last subscriber has gone.
+        Table.Page<String, Listing> page = new Table.Page<>(List.of(), topics.all(), true);
+        while (page.hasMore()) {
+            page = topics.read(page.rest(), PAGE_ROWS);
+            page.rows()
+                    .forEach(row ->
+                            row.value().subscribers.forEach(name -> all.add(new Subscription(row.key(), name))));
+        }
+        return Promise.of(all);
     }
 
     private Promise<Void> publish(String topic, Listing listing) {

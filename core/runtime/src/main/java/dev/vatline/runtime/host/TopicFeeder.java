@@ -176,8 +176,14 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         } else if (isOutdated) {
             var _ = hosts.awaitShardOf(topic).followTopic(topic, hosts.ownKernel(), log.edition());
         }
-        topics.put(topic, readers);
-        boolean wakesHost = !isOutdated && readers.batches.containsValue(IDLE);
+        // The next entry of a topic that is forgotten has this ask for its list again.
+        boolean isForgotten = readers.batches.isEmpty() && log.start() == log.end();
+        if (isForgotten) {
+            topics.remove(topic);
+        } else {
+            topics.put(topic, readers);
+        }
+        boolean wakesHost = isForgotten || (!isOutdated && readers.batches.containsValue(IDLE));
         hosts.scope().add(new Act.PassEntries(topic, positions, readers.edition, wakesHost), 0);
     }
 
