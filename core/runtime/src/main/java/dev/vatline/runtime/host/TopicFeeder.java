@@ -202,9 +202,11 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         if (topic.equals(TurnNote.TOPIC)) {
             return HistoryIndex.file(page.entries(), hosts);
         }
-        List<String> programs = page.programs().stream().map(hosts::programOf).toList();
-        Batch batch = Batch.of(topic, page.entries())
-                .withPrograms(Optional.of(programs).filter(_ -> isAtVersionSeven()));
+        Batch batch = Batch.of(topic, page.entries());
+        if (isAtVersionSeven()) {
+            batch = batch.withPrograms(
+                    page.programs().stream().map(hosts::programOf).toList());
+        }
         return serviceOf(subscriber).offer(Subscriber.laneOf(topic, hosts.ownKernel()), batch.message(hosts.scope()));
     }
 

@@ -7,7 +7,6 @@ import dev.vatline.values.Values;
 import dev.vatline.values.service.HttpStatus;
 import dev.vatline.values.topic.Batch;
 import dev.vatline.values.topic.Subscriber;
-import java.util.Optional;
 
 /** How a service treats the calls that are batches of topics. */
 final class BatchCalls {
@@ -31,7 +30,7 @@ final class BatchCalls {
 
     /** The batch as a reader of release 0.6.0 can take it. */
     static Packed withoutPrograms(Packed batch) {
-        return read(batch).withPrograms(Optional.empty()).message(ServiceProgram.scope());
+        return read(batch).withoutPrograms().message(ServiceProgram.scope());
     }
 
     private static Batch read(Packed batch) {

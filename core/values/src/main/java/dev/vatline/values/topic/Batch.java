@@ -20,22 +20,35 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Entries of one topic from one kernel. Their items stay as they were written, for whoever has their classes.
  *
- * @param programs of each entry's vat, from cluster version 7 on. A reader of release 0.6.0 refuses a batch that has them.
+ * @param programs of the entries' vats, by the index from which each holds, from cluster version 7 on. A reader of release 0.6.0 refuses a batch that has them.
  */
-public record Batch(String topic, byte[] entries, Optional<List<String>> programs) {
+public record Batch(String topic, byte[] entries, Optional<NavigableMap<Integer, String>> programs) {
     public static Batch of(String topic, List<TopicEntry> entries) {
         return new Batch(topic, new Encoder().list(entries, TopicEntry::write).finish(), Optional.empty());
     }
 
-    public Batch withPrograms(Optional<List<String>> ofEntries) {
-        return new Batch(topic, entries, ofEntries);
+    /** @param ofEntries one for each entry */
+    public Batch withPrograms(List<String> ofEntries) {
+        NavigableMap<Integer, String> changes = new TreeMap<>();
+        for (int index = 0; index < ofEntries.size(); index++) {
+            if (index == 0 || !ofEntries.get(index).equals(ofEntries.get(index - 1))) {
+                changes.put(index, ofEntries.get(index));
+            }
+        }
+        return new Batch(topic, entries, Optional.of(changes));
+    }
+
+    public Batch withoutPrograms() {
+        return new Batch(topic, entries, Optional.empty());
     }
 
     /** The message that gives this to a service. */
@@ -61,7 +74,11 @@ public record Batch(String topic, byte[] entries, Optional<List<String>> program
         Shape shape = Shapes.of(type);
         List<TopicEntry> all = list();
         return IntStream.range(0, all.size())
-                .mapToObj(index -> this.<T>event(all.get(index), programs.map(each -> each.get(index)), shape, scope))
+                .mapToObj(index -> this.<T>event(
+                        all.get(index),
+                        programs.map(each -> each.floorEntry(index).getValue()),
+                        shape,
+                        scope))
                 .toList();
     }
 
