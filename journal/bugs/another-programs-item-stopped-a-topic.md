@@ -16,7 +16,8 @@ No row changed, since a vat keeps its own row for as long as it has entries.
 | Decode when the handler asks | `Event` would hold a function, and no longer be a value that can be compared or sent. |
 | Acknowledge a batch only if the handler has asked for each unreadable item | It would stop the reader that passes over other programs' events without looking at them. |
 
-The first form had a name for each entry. That took a reader of a random run past its cap of 4,000 unread bytes, so a batch now has a name only where the program changes.
+Seed 112 of `EventRunsTest` then failed. That run caps a client's unread results at 4,000 bytes, and it had cut a reader, which nothing restarted. The first guess was the name that each entry then had,
+but the seed still failed with a name only where the program changes. The runs now restart a reader that such a cap has cut, as they do a service's worker. What it must get is unchanged.
 
 A reader of 0.6.0 refuses an argument with an unknown component. So the service takes the programs out for any Java worker that has not said that it only reads.
 

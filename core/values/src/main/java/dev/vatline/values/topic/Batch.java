@@ -36,7 +36,7 @@ public record Batch(String topic, byte[] entries, Optional<NavigableMap<Integer,
         return new Batch(topic, new Encoder().list(entries, TopicEntry::write).finish(), Optional.empty());
     }
 
-    /** @param ofEntries one for each entry */
+    /** Takes one program for each entry. */
     public Batch withPrograms(List<String> ofEntries) {
         NavigableMap<Integer, String> changes = new TreeMap<>();
         for (int index = 0; index < ofEntries.size(); index++) {

@@ -140,7 +140,7 @@ final class EventTraffic implements Traffic {
             } else {
                 world.await(upgrade);
             }
-            drain(inspector);
+            drain(inspector, this::restartCutReaders);
             for (String key : ledger.keys()) {
                 List<Story.Turn> turns = inspector
                         .await(inspector.client.frontDesk().history(key, Optional.empty()))
@@ -177,7 +177,7 @@ final class EventTraffic implements Traffic {
                 }
             });
         }
-        drain(restored);
+        drain(restored, () -> {});
         if (!gaps.isEmpty()) {
             throw restored.world.failure("a topic broke its promise after a restore: " + gaps.getFirst());
         }
@@ -192,17 +192,34 @@ final class EventTraffic implements Traffic {
             if (!inspector.has(subscriber)) {
                 world.createService(subscriber, ServicePolicy.DEFAULT);
             }
-            read(subscriber, inspector.newClient());
+            readers.put(subscriber, scene.nearClient("new-" + subscriber));
+            read(subscriber);
         }
     }
 
     /** Ends the vats, and waits until all their entries have been read. One of them may have ended already. */
-    private static void drain(Inspector inspector) {
+    private static void drain(Inspector inspector, Runnable keepReading) {
         World world = inspector.world;
         for (String vat : VATS) {
             world.await(inspector.client.future(inspector.client.end(vat)).handle((_, _) -> vat));
         }
-        inspector.demand(() -> lags(world).isEmpty(), () -> "a topic broke its promise: " + lags(world));
+        inspector.demand(
+                () -> {
+                    keepReading.run();
+                    return lags(world).isEmpty();
+                },
+                () -> "a topic broke its promise: " + lags(world));
+    }
+
+    /** A run with low caps can cut a reader for one hand-out, as it can any client. */
+    private void restartCutReaders() {
+        for (String subscriber : SUBSCRIBERS) {
+            var ended = reader(subscriber).client().ended();
+            if (scene.setting().isCut() && ended.isDone() && ended.join().type().equals("ConnectionCut")) {
+                reader(subscriber).restart();
+                read(subscriber);
+            }
+        }
     }
 
     private static void endAll(Inspector inspector) {
@@ -268,10 +285,7 @@ final class EventTraffic implements Traffic {
     }
 
     private void read(String subscriber) {
-        read(subscriber, reader(subscriber).client());
-    }
-
-    private void read(String subscriber, Client reader) {
+        Client reader = reader(subscriber).client();
         int failsOneIn = subscriber.equals("slow") ? 2 : 10;
         var _ = reader.subscribe(subscriber, Line.class, events -> {
             boolean fails = !isFinishing && dice.nextInt(failsOneIn) == 0;
