@@ -1,9 +1,9 @@
 package dev.vatline.cli.cluster;
 
 import dev.vatline.cli.web.Scripts;
+import dev.vatline.cluster.Ports;
+import dev.vatline.platform.Address;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,15 +55,11 @@ final class S3Server implements AutoCloseable {
                 "-s3.port.iceberg=0",
                 "-s3.localSocket=s3.sock",
                 "-filer.localSocket=filer.sock"));
-        List<ServerSocket> taken = new ArrayList<>();
-        for (String port : PORTS) {
-            taken.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            command.add("-" + port + "=" + taken.getLast().getLocalPort());
+        List<Address> free = Ports.free(PORTS.size());
+        for (int i = 0; i < PORTS.size(); i++) {
+            command.add("-" + PORTS.get(i) + "=" + free.get(i).port());
         }
-        endpoint = "http://127.0.0.1:" + taken.getFirst().getLocalPort();
-        for (ServerSocket socket : taken) {
-            socket.close();
-        }
+        endpoint = "http://127.0.0.1:" + free.getFirst().port();
         process = new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
