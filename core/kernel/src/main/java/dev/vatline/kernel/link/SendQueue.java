@@ -23,7 +23,7 @@ final class SendQueue {
     /** The one queue of the flows with a backlog, while they are too finely interleaved to have one each. It has a share for each. */
     private static final long MERGED = SHARED - 1;
 
-    /** The queue of {@linkplain Envelope#isControl control frames} while the shared one is a backlog. It alone overtakes that. */
+    /** The queue of {@linkplain Envelope#isControl control frames} while the shared one is a backlog. Only it and the host's own overtake that. */
     private static final long CONTROL = SHARED - 2;
 
     static final int MOST_OWN_RUNS = 512;
@@ -170,8 +170,12 @@ final class SendQueue {
         if (!mustWait) {
             return SHARED;
         }
-        if (passesBacklog(envelope) && room != HeavyRuns.Room.NONE) {
-            return CONTROL;
+        if (shared.cost > backlogCost && room != HeavyRuns.Room.NONE) {
+            if (envelope.isControl() && waitingCost(envelope.flow()) == 0) {
+                return CONTROL;
+            } else if (Names.isSystemVat(envelope.flow()) && !isMerged(envelope.flow())) {
+                return envelope.flow();
+            }
         }
         boolean isLight = isLight(envelope.flow());
         long flow = isLight ? hotTargets.targetOf(envelope) : envelope.flow();
@@ -262,8 +266,7 @@ final class SendQueue {
         advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
         shareCost += isInTurn ? chunk.cost() / countedFlows() : 0;
         if (turns != null && isInTurn) {
-            int shares = id == MERGED ? Math.max(1, lastMerged.size()) : 1;
-            turns.served(Math.ceilDiv(chunk.cost(), shares), !named.runs.isEmpty());
+            turns.served(Math.ceilDiv(chunk.cost(), sharesOf(id)), !named.runs.isEmpty());
         }
         removeIfEmpty(queue);
         return chunk;
@@ -285,11 +288,11 @@ final class SendQueue {
 
     /**
      * The queue to send from when it is {@code named}'s turn. A frame that overtakes one that it must follow only waits at the
-     * gate, which costs far more. So no queue overtakes the shared one, the merged one overtakes none, and nor does
+     * gate, which costs far more. So no vat's queue overtakes the shared one, the merged one overtakes none, and nor does
      * a long shared one that heavy flows have had to use.
      */
     private Queue inPlaceOf(Queue named) {
-        if (named.id == CONTROL || (!hasShared() && named.id != MERGED)) {
+        if (named.id == CONTROL || Names.isSystemVat(named.id) || (!hasShared() && named.id != MERGED)) {
             return named;
         }
         Queue oldest = hasShared() ? shared : named;
@@ -300,8 +303,10 @@ final class SendQueue {
         return oldest;
     }
 
-    private boolean passesBacklog(Envelope envelope) {
-        return shared.cost > backlogCost && envelope.isControl() && waitingCost(envelope.flow()) == 0;
+    /** The host works for every vat and for the operator, so it has as many shares as they have together. */
+    private int sharesOf(long id) {
+        return Math.max(
+                1, Names.isSystemVat(id) ? own.size() + lastMerged.size() : id == MERGED ? lastMerged.size() : 1);
     }
 
     private void removeIfEmpty(Queue queue) {
@@ -330,13 +335,14 @@ final class SendQueue {
         return Math.max(1, addedByFlow.size() - hotTargets.joinedFlows());
     }
 
-    /** A flow stays merged for as long as it goes on sending. So one that has only had to wait for a moment must not be. */
+    /** A flow stays merged for as long as it goes on sending. So one that has only had to wait for a moment must not be, nor the host. */
     private boolean isModest(long flow) {
         Queue queue = own.get(flow);
         return !isMerged(flow)
-                && (queue == null
-                        ? own.size() < MOST_OWN_RUNS
-                        : queue.cost <= quantum && queue.runs.size() < MOST_MODEST_RUNS);
+                && (Names.isSystemVat(flow)
+                        || (queue == null
+                                ? own.size() < MOST_OWN_RUNS
+                                : queue.cost <= quantum && queue.runs.size() < MOST_MODEST_RUNS));
     }
 
     private boolean isMerged(long flow) {
