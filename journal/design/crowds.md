@@ -25,7 +25,7 @@ A vat's timers must keep their order. So a later timer can pass a burst only if 
 The counters are two fixed arrays with no keys. A cache of recent instants was rejected, since timers for midnight are set slowly, among many others that would evict their count.
 The second table is rung by one task of one flow. A first idea was to ring it while few tasks wait, but busy neighbours would then starve it.
 
-An outage makes a burst of timers that were not crowded. Those wake their vats at half the rate at which tasks run, once 256 wait, so calls go on. New timers still wait behind them, which is a known issue.
+An outage makes a burst of timers that were not crowded. Those wake their vats at half the rate at which tasks run, once 256 wait, so calls go on. After a long outage they [join the crowd](../bugs/new-timers-waited-for-overdue-ones.md).
 
 ## A hot object
 

@@ -59,9 +59,6 @@ class CrowdsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a timer that is set for a crowded time joins the crowd",
-            withExceptions = AssertionError.class)
     void aNewTimerPassesThoseThatAnOutageHasMadeOverdue() {
         long dueMillis = armCrowd(3000, 3000);
         script.on("nap", play -> setTimer(play, "woke", dueMillis + 15_500));

@@ -17,6 +17,9 @@ public final class Ringing {
     /** A backlog keeps about this many vats waiting for their turns. */
     private static final int WAITING_TASKS = 256;
 
+    /** A backlog that is this late is more than a failover leaves. It joins the crowd, which later timers pass. */
+    private static final long OUTAGE_MILLIS = 5_000;
+
     private final Store store;
     private final RunQueue agenda;
     private final Alarms alarms;
@@ -25,6 +28,9 @@ public final class Ringing {
 
     /** How many alarms may ring beyond those of a step, since as many have been set while others were overdue. */
     private long owedAlarms;
+
+    /** The timers before this join the crowd. */
+    private long outageEndMillis;
 
     private long tasksSinceStep;
     private boolean hasCrowdTask;
@@ -54,11 +60,16 @@ public final class Ringing {
         owedAlarms = areAlarmsBehind ? owedAlarms + alarms.takeSetCount() : 0;
         boolean isBacklog = agenda.size() >= WAITING_TASKS && alarms.dueMillis() <= store.timeMillis() - OVERDUE_MILLIS;
         int most = isBacklog ? Math.clamp(tasksSinceStep / 2, 1, STEP_ALARMS) : STEP_ALARMS;
-        for (int rung = 0; rung < most && isAlarmDue(); rung++) {
-            ring(alarms.takeFirst(), pressure);
+        if (isBacklog
+                && alarms.dueMillis() >= outageEndMillis
+                && alarms.dueMillis() <= store.timeMillis() - OUTAGE_MILLIS) {
+            outageEndMillis = store.timeMillis();
+        }
+        for (int taken = 0, rung = 0; taken < STEP_ALARMS && rung < most && isAlarmDue(); taken++) {
+            rung += ringFirst(pressure) ? 1 : 0;
         }
         for (; owedAlarms > 0 && !store.isBatchFull() && isAlarmDue(); owedAlarms--) {
-            ring(alarms.takeFirst(), pressure);
+            var _ = ringFirst(pressure);
         }
         areAlarmsBehind = isAlarmDue();
         // Those that other alarms have set carry on work that is meant to go in small steps.
@@ -74,6 +85,17 @@ public final class Ringing {
         }
         hasCrowdTask = false;
         scheduleCrowd();
+    }
+
+    /** Returns false if the first alarm has joined the crowd instead. */
+    private boolean ringFirst(Pressure pressure) {
+        boolean isOfOutage = alarms.dueMillis() < outageEndMillis;
+        Alarms.Alarm alarm = alarms.takeFirst();
+        if (isOfOutage && scheduler.continuations().timers.joinCrowd(alarm)) {
+            return false;
+        }
+        ring(alarm, pressure);
+        return true;
     }
 
     private boolean isCrowdReady() {

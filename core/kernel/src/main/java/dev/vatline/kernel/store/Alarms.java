@@ -103,7 +103,11 @@ public final class Alarms {
 
     /** Whether a further timer for a time must join the crowd. */
     public boolean isCrowded(long deadlineMillis) {
-        return crowding.isCrowded(deadlineMillis) && store.version() >= Versions.V6;
+        return crowding.isCrowded(deadlineMillis) && hasCrowd();
+    }
+
+    public boolean hasCrowd() {
+        return store.version() >= Versions.V6;
     }
 
     void setInCrowd(long deadlineMillis, Alarm alarm) {

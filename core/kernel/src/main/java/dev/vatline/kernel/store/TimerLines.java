@@ -98,6 +98,17 @@ public final class TimerLines {
     }
 
     public void add(long vat, long owner, Timer timer) {
+        Line line = insert(owner, timer);
+        setAlarm(vat, owner, line, line.from.deadlineMillis, false);
+    }
+
+    /** Adds a timer to its vat's line, which keeps the place of that timer's deadline in the crowd. */
+    public void addOverdue(long vat, Timer timer) {
+        Line line = insert(vat, timer);
+        setAlarmAt(vat, vat, line, timer.deadlineMillis, true);
+    }
+
+    private Line insert(long owner, Timer timer) {
         store.rowsToChange().insert(timer.key(owner), NO_VALUE);
         Line line = lines.editOrAdd(owner, 0, () -> new Line(timer));
         if (line.front.size() == line.length || (!line.front.isEmpty() && timer.isBefore(line.front.getLast()))) {
@@ -108,7 +119,7 @@ public final class TimerLines {
         }
         line.length++;
         line.from = timer.isBefore(line.from) ? timer : line.from;
-        setAlarm(vat, owner, line, line.from.deadlineMillis, false);
+        return line;
     }
 
     /** Returns whether it was in the line. */
@@ -209,10 +220,14 @@ public final class TimerLines {
 
     private void setAlarm(long vat, long owner, Line line, long deadlineMillis, boolean staysInCrowd) {
         long dueMillis = Math.max(deadlineMillis, store.timeMillis());
+        setAlarmAt(vat, owner, line, dueMillis, staysInCrowd || alarms.isCrowded(deadlineMillis));
+    }
+
+    private void setAlarmAt(long vat, long owner, Line line, long dueMillis, boolean isInCrowd) {
         if (line.alarmMillis == NO_ALARM || dueMillis < line.alarmMillis) {
             cancelAlarm(owner, line);
             line.alarmMillis = dueMillis;
-            if (staysInCrowd || alarms.isCrowded(deadlineMillis)) {
+            if (isInCrowd) {
                 alarms.setInCrowd(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(owner), IN_CROWD));
             } else {
                 alarms.set(dueMillis, new Alarms.Alarm(Alarms.Kind.LINE, vat, alarmId(owner), 0));

@@ -76,6 +76,16 @@ public final class Timers {
         }
     }
 
+    /** Has an overdue timer wait in the crowd, in place of its own alarm. Returns false if the alarm must ring. */
+    public boolean joinCrowd(Alarms.Alarm alarm) {
+        boolean isTimer = alarm.kind() == Alarms.Kind.NOTICE && Names.kind(alarm.id()) != Names.Kind.OBJECT;
+        Continuation timer = isTimer && alarms.hasCrowd() ? continuations.peek(alarm.vat(), alarm.id()) : null;
+        if (timer != null) {
+            lines.addOverdue(alarm.vat(), inLine(alarm.id(), timer));
+        }
+        return timer != null;
+    }
+
     /** As {@link #ring}, for the alarm of a line. */
     public void ringLine(Alarms.Alarm alarm, long lastMillis) {
         long vat = alarm.vat();
