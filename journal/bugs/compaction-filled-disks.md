@@ -10,4 +10,18 @@ Found by: an independent test of storage.
 
 **Test.** `RocksCheckpointTest.noCompactionNeedsRoomForMostOfTheRows`.
 
-**Still open.** The newest checkpoints and the first level are compacted in one step, which can be more than a tenth of a small disk: `RocksCheckpointTest.aFewLargeWritesAreCompactedWithoutRoomForMostOfTheRows`.
+**Large checkpoints.** One checkpoint's rows of a space were one file, which was compacted in one step with all the tables that it spanned. Such a file is now cut at 16 MiB.
+A write of that size was already compacted at once, so the cut brings on no compaction that would not have come.
+
+| Largest compaction, MB | One file | Cut |
+|---|---|---|
+| Two writes of 80 MB | 160 | 34 |
+| Three of 53 MB | 160 | 50 |
+| The same, with four tiny writes before each | | 66 |
+| Forty of 4 MB | 36 | 36 |
+| Four writes with 140 MB, and no compaction between them | 120 | 120 |
+
+The test, `aFewLargeWritesAreCompactedWithoutRoomForMostOfTheRows`, now has two writes and not three. With three, a slow machine could begin the last before the compactions had ended, which is the case below.
+
+**Still open.** Files of several writes overlap in a chain, and RocksDB compacts all of them together: `RocksCheckpointTest.writesThatHaveOutrunTheCompactionsAreCompactedInParts`.
+A large write could wait until the first level was empty. That was not built, since the log grows while a checkpoint waits, on the same disk.

@@ -49,6 +49,9 @@ final class RocksCheckpoint implements Checkpoint {
     /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
     private static final long OWN_FILE_BYTES = 2 << 20;
 
+    /** A file is compacted in one step with all the tables that it spans. Any write of this size is compacted at once, cut or not. */
+    private static final long MOST_FILE_BYTES = 16 << 20;
+
     private static final long READ_AHEAD_BYTES =
             Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
 
@@ -360,7 +363,7 @@ final class RocksCheckpoint implements Checkpoint {
         for (int start = 0, end = 0; start < changes.size(); start = end) {
             long bytes = 0;
             int section = section(changes.get(start));
-            for (; end < changes.size() && section(changes.get(end)) == section; end++) {
+            for (; end < changes.size() && section(changes.get(end)) == section && bytes < MOST_FILE_BYTES; end++) {
                 byte[] value = changes.get(end).value();
                 bytes += value == null ? 0 : value.length;
             }

@@ -107,6 +107,13 @@ final class RocksCheckpointTest {
             mostBytes.accumulateAndGet(bytes, Math::max);
             running.decrementAndGet();
         }
+
+        void assertAreSmall() throws InterruptedException {
+            while (mostBytes.get() == 0 || running.get() > 0) {
+                Thread.sleep(200);
+            }
+            assertThat(mostBytes.get()).isLessThanOrEqualTo(80_000_000L);
+        }
     }
 
     @TempDir
@@ -157,11 +164,37 @@ final class RocksCheckpointTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a new write and the first level are compacted in one step",
-            withExceptions = AssertionError.class)
     void aFewLargeWritesAreCompactedWithoutRoomForMostOfTheRows() throws InterruptedException {
-        assertCompactionsAreSmall(3);
+        assertCompactionsAreSmall(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "new files that overlap are compacted in one step", withExceptions = AssertionError.class)
+    void writesThatHaveOutrunTheCompactionsAreCompactedInParts() throws InterruptedException {
+        RocksLibrary.load();
+        Random random = new Random(1);
+        try (LRUCache cache = new LRUCache(1 << 20);
+                Compactions compactions = new Compactions();
+                Options options = RocksCheckpoints.newOptions(cache).setListeners(List.of(compactions))) {
+            try (Checkpoint behind =
+                    RocksCheckpoint.open(RealDisk.at(folder), options.setDisableAutoCompactions(true))) {
+                for (int write = 0; write < 4; write++) {
+                    behind.write(largeRows(1000 + 500 * write, (byte) write, random));
+                }
+            }
+            try (var _ = RocksCheckpoint.open(RealDisk.at(folder), options.setDisableAutoCompactions(false))) {
+                compactions.assertAreSmall();
+            }
+        }
+    }
+
+    private static List<Written> largeRows(int count, byte last, Random random) {
+        List<Written> written = IntStream.range(0, count)
+                .map(row -> row * 8000 / count)
+                .mapToObj(row -> new Written(new byte[] {1, (byte) (row >> 8), (byte) row, last}, new byte[20_000]))
+                .toList();
+        written.forEach(row -> random.nextBytes(row.value()));
+        return written;
     }
 
     /** Writes 160 MB in all. Each write spans all keys, and waits for the compactions that it brings on. */
@@ -174,18 +207,12 @@ final class RocksCheckpointTest {
                 Options options = RocksCheckpoints.newOptions(cache).setListeners(List.of(compactions));
                 Checkpoint checkpoint = RocksCheckpoint.open(disk, options)) {
             for (int write = 0; write < writes; write++) {
-                byte last = (byte) write;
-                List<Written> written = IntStream.range(0, 8000 / writes)
-                        .mapToObj(row ->
-                                new Written(new byte[] {1, (byte) (row >> 8), (byte) row, last}, new byte[20_000]))
-                        .toList();
-                written.forEach(row -> random.nextBytes(row.value()));
-                checkpoint.write(written);
+                checkpoint.write(largeRows(8000 / writes, (byte) write, random));
                 do {
                     Thread.sleep(10);
                 } while (compactions.running.get() > 0);
             }
-            assertThat(compactions.mostBytes.get()).isBetween(1L, 80_000_000L);
+            compactions.assertAreSmall();
         }
     }
 
