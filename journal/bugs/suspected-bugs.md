@@ -8,7 +8,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 |---|---|
 | `override` | If a fourth survivor dies just after an override, the group should wait until that node starts, and no override ends that. A leader of 0.5.0 that inherits the survivors' shared vote should need all three voters for an election. |
 | Rollbacks | `rollback --park` through a host of 0.5.0 was once reported to make that release's ordinary rollback, and once to fail with `UnknownMethod`. |
-| Clocks | Each request for a vote from another region adds an entry to `Confirmations`, without bound while nobody confirms the time. |
 | Services | Real runs with posts ended with 35 to 44 settled promises. They were taken for the nodes' own posters', but that was not checked. |
 | The random runs | Seed 84000070 with `--abandon --moves` once passed a step's bound in a batch of runs, and not when it ran alone. It had a burst of audit copies, which has since been bounded. A seed should repeat exactly. |
 | Long steps | [One row](../design/bounded-steps.md#what-still-grows) grows with the mentions that a turn drops. |

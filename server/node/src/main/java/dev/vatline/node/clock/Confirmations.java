@@ -31,6 +31,9 @@ final class Confirmations {
     /** In a large region they also have this many times as long as answers usually take, and all witnesses twice that. */
     private static final int HEAD_START_ANSWERS = 2;
 
+    /** With this many unanswered, a sign of sleep is left to the next request that a kernel makes. */
+    static final int MOST_EARLY_REQUESTS = 1_024;
+
     private record Request(long number, long sinceMillis, Runnable then) {}
 
     /** It is about all requests up to its number. */
@@ -122,7 +125,9 @@ final class Confirmations {
     /** Asks another region at once, so that its answer may come before a turn needs it. */
     void suspectSleep() {
         suspected = count + 1;
-        request(() -> {});
+        if (waiting.size() < MOST_EARLY_REQUESTS) {
+            request(() -> {});
+        }
     }
 
     private boolean needsOutsider() {
