@@ -30,10 +30,13 @@ to go on, so it is slowed as before. The review compares a queue with the whole 
 | Before | 14.6 to 19.7 | 2,062 |
 | This | 14.6 to 14.7 | 2,062 |
 
+An inbox also made its callers wait from the moment that it was long, by a pace that was taken over a few milliseconds. After a brief stall, one call in 30 ms made 1,000 calls look like 30 s of work. An inbox now counts
+after a second, as a link does.
+
 **Cost.** A step that follows from a timer has a name more in its row. That and an object's line are forms of cluster version 7, so no timer is held before the raise, as in 0.6.0.
 
 **What is left.** An object's timeouts wait behind its own slowed loop. A loop is not slowed if each round makes a new object, and only that object's own timer or a call to it leads to the queue.
 
-**Tests.** `SlowedTimersTest`, `BusyClusterTest` and `SlowObjectsTest`.
+**Tests.** `SlowedTimersTest`, `BusyClusterTest`, `LongInboxesTest` and `SlowObjectsTest`.
 
 Found by: an independent test on real processes, by a model, and a seeded test of the simulator.

@@ -22,7 +22,7 @@ final class LongInboxes {
     /** Only the mail of the last period or two counts. A job that was queued long ago is no reason to slow its vat's callers. */
     private static final long ARRIVING_MILLIS = 300_000;
 
-    private record Watch(Progress read, Progress arrived, long untilMillis) {}
+    private record Watch(Progress read, Progress arrived, long sinceMillis, long untilMillis) {}
 
     private final RunnableMail runnableMail;
 
@@ -46,18 +46,18 @@ final class LongInboxes {
         if (watch == null && isBusy) {
             Progress read = new Progress(READING_MILLIS, vat.inbox.head(), nowMillis);
             Progress arrived = new Progress(ARRIVING_MILLIS, vat.inbox.tail(), nowMillis);
-            byVat.put(vat.id, new Watch(read, arrived, nowMillis + CALM_MILLIS));
+            byVat.put(vat.id, new Watch(read, arrived, nowMillis, nowMillis + CALM_MILLIS));
         } else if (watch != null && (isBusy || runnableMail.work() > PLENTY / 4)) {
             long untilMillis = nowMillis + waitMillis(vat, nowMillis) + CALM_MILLIS;
-            byVat.putLast(vat.id, new Watch(watch.read, watch.arrived, untilMillis));
+            byVat.putLast(vat.id, new Watch(watch.read, watch.arrived, watch.sinceMillis, untilMillis));
         }
         return watch != null;
     }
 
-    /** It is zero for a vat that reads nothing, as one that is paused, or that has gone. */
+    /** It is zero for a vat that reads nothing, as one that is paused, or that has gone. So it is in a backlog's first second, which is all that a brief stall leaves. */
     long waitMillis(@Nullable Vat vat, long nowMillis) {
         Watch watch = vat == null ? null : byVat.get(vat.id);
-        if (vat == null || watch == null) {
+        if (vat == null || watch == null || nowMillis - watch.sinceMillis < READING_MILLIS) {
             return 0;
         }
         long mail = Math.min(vat.inbox.length(), watch.arrived.lately(vat.inbox.tail(), nowMillis));

@@ -33,6 +33,14 @@ class LongInboxesTest {
         assertThat(run(3, 1_000, 0)).isZero();
     }
 
+    @Test
+    void nobodyWaitsForTheBacklogOfABriefStall() {
+        var _ = run(1, 1_000, 0);
+        vat.inbox = Decoder.whole(new Encoder().number(1).number(999).finish(), Span::read);
+
+        assertThat(inboxes.waitMillis(vat, nowMillis + 30)).isZero();
+    }
+
     /** Mail comes and is read at these rates. Returns the last wait. */
     private long run(int seconds, int arriving, int read) {
         for (int second = 0; second < seconds; second++) {

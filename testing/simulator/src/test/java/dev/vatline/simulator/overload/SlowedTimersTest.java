@@ -6,12 +6,15 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Timer;
 import dev.vatline.kernel.Caps;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A desk's timers wait for a worker with a long job, but for no longer than they have cause to. */
@@ -32,6 +35,11 @@ class SlowedTimersTest {
         void remind(Instant time, int number);
 
         Promise<Integer> reminded();
+
+        /** Sets a timer that would spoil the count of reminders. */
+        void setTrap();
+
+        void cancelTrap();
 
         /** Makes another desk in this vat. */
         Promise<Desk> colleague();
@@ -54,6 +62,7 @@ class SlowedTimersTest {
     static final class Clerk extends Durable<DeskSteps> implements Desk, DeskSteps {
         private int fired;
         private int reminded;
+        private @Nullable Timer trap;
 
         @Override
         public void watch(Sink worker) {
@@ -110,6 +119,16 @@ class SlowedTimersTest {
         @Override
         public void note(int number) {
             reminded += number == reminded ? 1 : 0;
+        }
+
+        @Override
+        public void setTrap() {
+            trap = schedule(Duration.ofMillis(100), steps -> steps.note(0));
+        }
+
+        @Override
+        public void cancelTrap() {
+            Objects.requireNonNull(trap).cancel();
         }
 
         @Override
@@ -220,6 +239,32 @@ class SlowedTimersTest {
         world.run(Duration.ofSeconds(5));
 
         assertThat(works.client.await(desk.reminded())).isEqualTo(300);
+    }
+
+    @Test
+    void aHeldTimerCanBeCancelled() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+        awaitHold();
+        desk.setTrap();
+        world.run(Duration.ofSeconds(1));
+
+        desk.cancelTrap();
+
+        assertThat(firedIn(Duration.ofSeconds(30))).isPositive();
+        assertThat(works.client.await(desk.reminded())).isZero();
+    }
+
+    @Test
+    void aVatThatEndsWithHeldTimersLeavesNoRows() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+        awaitHold();
+        remind(desk, 0, 100);
+        world.run(Duration.ofSeconds(1));
+
+        works.client.await(works.client.end("desk"));
+        workerTurn = Duration.ofNanos(10_000);
+
+        works.assertDrained();
     }
 
     private void remind(Desk target, int from, int to) {
