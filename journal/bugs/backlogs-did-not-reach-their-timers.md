@@ -63,7 +63,7 @@ The whole fall in rate was not reproduced, since the simulator's turns take a fi
 
 ## What is left
 
-- Clients have no timers, so light clients are still slowed only to 64 KiB a second each. So is a step that sends over 16 KiB past its window, since a slowed object must hold up no other's timers.
+- Clients have no timers, so light clients are still slowed only to 64 KiB a second each. [A trial](overload-bounds-that-were-tried.md) did more harm than good.
   `LightSendersTest.theExcessStaysWithLightClients` is expected to fail.
 - Any step held all of its vat's timers, until [a later fix](a-backlog-held-timers-that-fed-nothing.md).
 - The bound is a few turns' calls for each sender. It fails if one turn a minute from each is more than the kernel takes.
