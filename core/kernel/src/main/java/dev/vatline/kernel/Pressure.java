@@ -70,4 +70,7 @@ public interface Pressure {
     default long unwrittenBytes() {
         return 0;
     }
+
+    /** Hears that a client is given nothing, since so much is in memory for others. */
+    default void lacksRoomForClient() {}
 }

@@ -68,6 +68,7 @@ public final class Reports {
         retryMillis = Long.MAX_VALUE;
         List<Long> served = new ArrayList<>();
         long sharedBytes = Math.min(4L * PACKET_BYTES, caps.leavingBytes() - pressure.unwrittenBytes());
+        boolean isFull = sharedBytes <= 0;
         long bulkBytes = BULK_BYTES;
         for (long id : due) {
             Attachment attachment = sessions.attachment(id);
@@ -78,6 +79,9 @@ public final class Reports {
             long waitMillis = charges.payOff(id, attachment.debt);
             boolean isBulk = !hasSmallEvents(attachment, session);
             long ownBytes = sharedBytes > 0 ? PACKET_BYTES : isBulk ? 0 : OWN_BYTES;
+            if (isFull && isBulk && pressure.unwrittenBytes(attachment.connection) == 0) {
+                pressure.lacksRoomForClient();
+            }
             long allowedBytes = ownBytes - pressure.unwrittenBytes(attachment.connection);
             long givenBytes = report(
                     attachment,

@@ -10,6 +10,7 @@ public final class Body {
     Body(byte[] bytes, Inflow.Meter meter) {
         this.bytes = bytes;
         this.meter = meter;
+        meter.noteWhole();
     }
 
     /** None once it has been released. */

@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of the messages that one loop is receiving, and of the bodies that it has not passed on. Past the limit
- * only the oldest is read on, so they take turns. Small messages have a limit of their own, and tiny ones never wait.
+ * only the oldest is read on, so they take turns, and one whose sender has stalled is cut off. Small messages have a limit of
+ * their own, and tiny ones never wait.
  */
 public final class Inflow {
     private static final int TINY_BYTES = 4 << 10;
@@ -23,6 +25,11 @@ public final class Inflow {
 
     /** Other loops make room too, and tell nobody. */
     private static final long RETRY_NANOS = 20_000_000;
+
+    /** A sender has stalled once the node has waited this long for its next {@link #PROGRESS_BYTES}. */
+    private static final long STALL_NANOS = 5_000_000_000L;
+
+    private static final int PROGRESS_BYTES = 16 << 10;
 
     private final Loop loop;
     private final long limitBytes;
@@ -42,7 +49,7 @@ public final class Inflow {
         for (Meter meter : List.copyOf(delayed.keySet())) {
             ChannelHandlerContext context = meter.mayRead() ? delayed.remove(meter) : null;
             if (context != null) {
-                context.read();
+                meter.ask(context);
             }
         }
     }
@@ -52,6 +59,8 @@ public final class Inflow {
             willRetry = true;
             loop.schedule(RETRY_NANOS, () -> {
                 willRetry = false;
+                large.closeStalled();
+                small.closeStalled();
                 retry();
                 retryLater();
             });
@@ -73,6 +82,12 @@ public final class Inflow {
             return before != null;
         }
 
+        void closeStalled() {
+            if (totalBytes > limitBytes && delayed.keySet().stream().anyMatch(members::containsKey)) {
+                members.keySet().stream().filter(Meter::hasStalled).toList().forEach(Meter::close);
+            }
+        }
+
         boolean admits(Meter meter) {
             return totalBytes <= limitBytes || meter.equals(members.firstEntry().getKey());
         }
@@ -85,6 +100,13 @@ public final class Inflow {
         private long allBytes;
         private boolean isCounted;
         private boolean hasWaited;
+        private boolean isWhole;
+
+        /** Present while the node has asked for bytes, and none have come. */
+        private @Nullable ChannelHandlerContext asking;
+
+        private long askedNanos;
+        private long stalledNanos;
 
         /** A stranger can send little, and must not be able to make others wait. */
         Meter(BooleanSupplier isStranger) {
@@ -95,6 +117,8 @@ public final class Inflow {
         public void channelRead(ChannelHandlerContext context, Object message) {
             int more = message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
             bytes += more;
+            stalledNanos = (allBytes + more) / PROGRESS_BYTES > allBytes / PROGRESS_BYTES ? 0 : stallNanos();
+            asking = null;
             allBytes += more;
             if (bytes > TINY_BYTES && !isStranger.getAsBoolean()) {
                 isCounted = true;
@@ -110,7 +134,7 @@ public final class Inflow {
         public void read(ChannelHandlerContext context) {
             if (mayRead()) {
                 delayed.remove(this);
-                context.read();
+                ask(context);
             } else {
                 hasWaited = true;
                 delayed.put(this, context);
@@ -149,7 +173,14 @@ public final class Inflow {
             return isCounted && delayed.size() > (isDelayed() ? 1 : 0);
         }
 
+        /** Its message has all come, and keeps its room until it is finished. */
+        void noteWhole() {
+            isWhole = true;
+        }
+
         void finishMessage() {
+            isWhole = false;
+            stalledNanos = 0;
             bytes = 0;
             isCounted = false;
             hasWaited = false;
@@ -164,14 +195,37 @@ public final class Inflow {
             return new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRead(ChannelHandlerContext context, Object frame) {
-                    boolean isWhole = frame instanceof TextWebSocketFrame || bytes <= SMALL_BYTES;
+                    boolean isLast = frame instanceof TextWebSocketFrame || bytes <= SMALL_BYTES;
                     // Its account must have it before others are let in.
                     context.fireChannelRead(frame);
-                    if (isWhole) {
+                    if (isLast) {
                         finishMessage();
                     }
                 }
             };
+        }
+
+        private void ask(ChannelHandlerContext context) {
+            if (asking == null) {
+                asking = context;
+                askedNanos = loop.steadyNanos();
+            }
+            context.read();
+        }
+
+        /** The wait for a message's first bytes does not count. */
+        private long stallNanos() {
+            return stalledNanos + (asking == null || !isCounted ? 0 : loop.steadyNanos() - askedNanos);
+        }
+
+        private boolean hasStalled() {
+            return asking != null && !isWhole && stallNanos() > STALL_NANOS;
+        }
+
+        private void close() {
+            if (asking != null) {
+                var _ = asking.close();
+            }
         }
 
         private boolean mayRead() {

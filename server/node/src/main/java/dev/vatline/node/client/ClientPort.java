@@ -41,6 +41,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     private static final int MAX_IDLE_TICKS = 60;
 
+    /** A client that has neither sent nor read for this long is frozen, and must not keep room that others wait for. */
+    private static final int FROZEN_TICKS = 5;
+
     private static final long MAX_EARLY_BYTES = 4 << 20;
     private static final int PACKET_OVERHEAD_BYTES = 32;
 
@@ -82,7 +85,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     private Loop.@Nullable Timer reassurance;
     private long reassuredNanos;
     private long earlyBytes;
+    private long lastBacklogBytes;
     private int idleTicks;
+    private int unreadTicks;
     private boolean isAsking;
 
     ClientPort(
@@ -279,8 +284,15 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     /** Comes about once a second. */
     void tick() {
+        long backlogBytes = connection.backlogBytes();
+        unreadTicks = backlogBytes > PONG_BACKLOG_BYTES && backlogBytes >= lastBacklogBytes ? unreadTicks + 1 : 0;
+        lastBacklogBytes = backlogBytes;
         if (++idleTicks > MAX_IDLE_TICKS) {
             refuse(Cause.UNAVAILABLE, "the client sent nothing for " + MAX_IDLE_TICKS + " seconds");
+        } else if (Math.min(idleTicks, unreadTicks) > FROZEN_TICKS
+                && stage instanceof Attached attached
+                && attached.driver.isShortOfRoomForClients()) {
+            refuse(Cause.UNAVAILABLE, "the client has stopped reading, and others wait for its room");
         } else if (self.hasExpired(token)) {
             metadataChanged();
         }

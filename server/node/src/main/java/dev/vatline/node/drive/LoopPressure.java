@@ -24,6 +24,9 @@ final class LoopPressure implements Pressure {
     /** A socket's backlog of less than this is within what the heap has set aside for each client. */
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
+    /** Clients' ports ask about a shortage once a second. */
+    private static final long SHORTAGE_NANOS = 1_000_000_000;
+
     final Gathering gathering = new Gathering();
     final StepTimer timer = new StepTimer();
     final Portion portion = new Portion(this::nanos);
@@ -48,6 +51,7 @@ final class LoopPressure implements Pressure {
     private final Set<KernelDriver.Client> backlogged = new LinkedHashSet<>();
 
     private long committingBytes;
+    private long shortUntilNanos = Long.MIN_VALUE;
 
     /** What is left of the clients' packets that were sealed before they were {@linkplain #withhold withheld}. */
     private long unwithheldBytes;
@@ -188,6 +192,15 @@ final class LoopPressure implements Pressure {
     @Override
     public boolean wantsPreviews() {
         return leadership.isSpread();
+    }
+
+    @Override
+    public void lacksRoomForClient() {
+        shortUntilNanos = nanos() + SHORTAGE_NANOS;
+    }
+
+    boolean isShortOfRoomForClients() {
+        return nanos() < shortUntilNanos;
     }
 
     @Override

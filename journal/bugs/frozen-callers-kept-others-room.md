@@ -1,0 +1,27 @@
+# Frozen callers kept the room that others' large messages needed
+
+Found by: independent tests on real nodes.
+
+**How it showed.**
+
+| Who froze | What another caller saw |
+|---|---|
+| One JavaScript process, after 4 MiB of a message | On that web thread, a call of 7 MiB took 59 s, and one of 200 KiB took 54 s. |
+| 48 Java clients with results unread, on a heap of 512 MiB | A result of 50 KiB took 46 to 49 s. |
+
+**Cause.** Both kinds of room went to whoever came first, until the general limit of 60 s of silence.
+
+**Fix.** While another caller waits for the room, whoever makes no progress in it loses its connection after five seconds.
+
+- A web sender must bring 16 KiB for each five seconds in which the node asks for bytes. The time in which it waits for its turn does not count, nor does that of a whole body.
+- A Java client must have neither sent nor read. Its events are saved, so it loses nothing.
+
+| Option | Verdict |
+|---|---|
+| Always give one event to a client that has nothing unwritten | The memory would grow with the number of clients. |
+| Close a client whose backlog stands still, even if it pings | Buffers hide a slow reader's progress, so on narrow links many clients could close each other for ever. |
+| Close them whether or not anybody waits | A long pause of one caller would cost its connection for nothing. |
+
+Several frozen senders that were still waiting for their turns take five seconds each.
+
+**Test.** `InflowTest` and `FrozenClientsTest`.
