@@ -3,7 +3,7 @@ package dev.vatline.gateway.session;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory that callers may make a node hold for them. When it runs out, those above an equal share give way. */
+/** The memory that callers may make a node hold for them. When it runs out, the largest callers give way. */
 public final class CallerMemory {
     private static final long MOST_FOR_ONE_BYTES = 128 << 20;
 
@@ -20,7 +20,7 @@ public final class CallerMemory {
         public void add(long bytes) {
             if (isOpen) {
                 usedBytes += bytes;
-                allUsedBytes.addAndGet(bytes);
+                count(bytes);
             }
         }
 
@@ -28,7 +28,7 @@ public final class CallerMemory {
         public void addWaiting(long bytes) {
             if (isOpen) {
                 waitingBytes += bytes;
-                allUsedBytes.addAndGet(bytes);
+                count(bytes);
             }
         }
 
@@ -42,7 +42,13 @@ public final class CallerMemory {
         }
 
         public long limitBytes() {
-            return allUsedBytes.get() > totalBytes ? Math.min(oneBytes, totalBytes / shares.get()) : oneBytes;
+            long allBytes = allUsedBytes.get();
+            if (allBytes <= totalBytes) {
+                return oneBytes;
+            }
+            // The large callers may need a second to give way. If others grow faster, all above an equal share must.
+            long largeBytes = allBytes <= totalBytes / 4 * 5 ? usualHolderBytes(allBytes) / 2 : 0;
+            return Math.min(oneBytes, Math.max(largeBytes, totalBytes / shares.get()));
         }
 
         public void close() {
@@ -53,11 +59,22 @@ public final class CallerMemory {
                 shares.decrementAndGet();
             }
         }
+
+        private void count(long addedBytes) {
+            allUsedBytes.addAndGet(addedBytes);
+            long kibibytes = (usedBytes + waitingBytes) >> 10;
+            long before = (usedBytes + waitingBytes - addedBytes) >> 10;
+            if (kibibytes != before) {
+                squaredKibibytes.addAndGet(kibibytes * kibibytes - before * before);
+            }
+        }
     }
 
     private final long totalBytes;
     private final long oneBytes;
     private final AtomicLong allUsedBytes = new AtomicLong();
+
+    private final AtomicLong squaredKibibytes = new AtomicLong();
 
     /** One more than there are, which leaves room for a newcomer. */
     private final AtomicInteger shares = new AtomicInteger(1);
@@ -69,5 +86,10 @@ public final class CallerMemory {
 
     public Share share() {
         return new Share();
+    }
+
+    /** What the holder of an average byte has. Idle callers do not lower it, and the largest caller has at least this. */
+    private long usualHolderBytes(long allBytes) {
+        return (squaredKibibytes.get() / Math.max(1, allBytes >> 10)) << 10;
     }
 }
