@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { failure, openSocket, range, session } from "./cluster.js";
+import WebSocket from "ws";
+import { failure, openSocket, range, session, token, webs } from "./cluster.js";
 
 // On a node with a heap of 256 MiB a session may hold 32 MiB. Each of these asks for more.
 
@@ -45,6 +46,20 @@ test("a long answer has pings in it, so that a slow reader can show that it is a
 
   assert.equal(await play.echo(text), text);
   assert.ok(pings >= 11, `${pings} pings`);
+});
+
+test("a socket is never owed as many pongs as would make the package ws end it", async (t) => {
+  const socket = new WebSocket(`${webs[0].replace("http", "ws")}/rpc`, ["bearer", token], { autoPong: false });
+  let pings = 0;
+  socket.on("ping", () => pings++);
+  const play = await session(t, /** @type {any} */ (socket))
+    .lookup("play-0")
+    .fresh();
+
+  for (const _ of range(8)) {
+    await play.bytes(1 << 20);
+  }
+  assert.ok(pings < 60, `${pings} pings`);
 });
 
 test("a session that hoards references is cut by name, and others go on", async (t) => {

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,12 +62,14 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private final UnsavedMessages.Account account;
     private final @Nullable Trace trace;
     private final Queue<byte[]> unread = new ArrayDeque<>();
+    private final Pings pings = new Pings();
+    private final CompletableFuture<Void> sessionEnded = new CompletableFuture<>();
+    private WebSocketCloseStatus endStatus = WebSocketCloseStatus.POLICY_VIOLATION;
     private @Nullable Relay relay;
     private @Nullable Conversation conversation;
     private long unreadBytes;
     private long readBytesAtLife;
     private long unwrittenBytesAtLife;
-    private int bytesSincePing;
     private int quietSeconds;
     private boolean awaitsSave;
     private boolean willFlush;
@@ -92,6 +95,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         relay.whenEnded(reason -> {
             conversation().abort(reason);
             account.set(0);
+            sessionEnded.complete(null);
         });
         scheduleTick();
         socket.read();
@@ -105,7 +109,8 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
             case PingWebSocketFrame _
             when socket.isWritable() ->
                 write(new PongWebSocketFrame(frame.content().retain()));
-            case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
+            case PingWebSocketFrame _ -> {}
+            case PongWebSocketFrame pong -> pings.answered(pong);
             case CloseWebSocketFrame _ ->
                 hangUp(WebSocketCloseStatus.NORMAL_CLOSURE, "").addListener(ChannelFutureListener.CLOSE);
             default -> conversation().abort(Problems.unknown("BadMessage", "a message must be text, and not binary"));
@@ -155,6 +160,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     /** Buffers on the way can hide that a caller is still reading. So pings go in between, and it answers each as it gets there. */
     @Override
     public void send(byte[] message) {
+        int gapBytes = Math.max(LIFE_BYTES, pings.leastGapBytes(message.length));
         for (int start = 0; start < message.length; start += LIFE_BYTES) {
             int length = Math.min(LIFE_BYTES, message.length - start);
             ByteBuf part = Unpooled.wrappedBuffer(message, start, length);
@@ -163,10 +169,8 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
                     start == 0
                             ? new TextWebSocketFrame(isLast, 0, part)
                             : new ContinuationWebSocketFrame(isLast, 0, part));
-            bytesSincePing += length;
-            if (bytesSincePing >= LIFE_BYTES) {
-                bytesSincePing = 0;
-                write(new PingWebSocketFrame());
+            if (pings.isDueAfter(length, gapBytes)) {
+                write(pings.next());
             }
         }
     }
@@ -198,7 +202,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
 
     @Override
     public void end(Failure reason) {
-        hangUp(WebSocketCloseStatus.POLICY_VIOLATION, reason.type()).addListener(written -> {
+        hangUp(endStatus, reason.type()).addListener(written -> {
             if (written.isSuccess()) {
                 discardTheRest();
             }
@@ -209,6 +213,13 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     @Override
     public boolean owesAnswer() {
         return !isOver && (!unread.isEmpty() || !conversation().isAnswered() || willFlush);
+    }
+
+    @Override
+    public CompletableFuture<Void> endSession(String why) {
+        endStatus = WebSocketCloseStatus.ENDPOINT_UNAVAILABLE;
+        conversation().abort(Problems.unknown("Unavailable", why));
+        return sessionEnded;
     }
 
     private void keep(byte[] message) {
@@ -289,7 +300,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         } else if (quietSeconds >= SILENT_SECONDS) {
             socket.close();
         } else if (quietSeconds > 0 && quietSeconds % PING_SECONDS == 0) {
-            write(new PingWebSocketFrame());
+            write(pings.next());
         }
         conversation().tick();
     }

@@ -2,6 +2,7 @@ package dev.vatline.gateway.web;
 
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
+import dev.vatline.node.metadata.Self;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.WaitingRoom;
 import dev.vatline.runtime.program.Meter;
@@ -10,6 +11,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,10 @@ final class Lobby {
     private static final int LINE_BYTES = 4 << 10;
     private static final int HEADER_BYTES = 16 << 10;
     private static final long FINISH_POLL_NANOS = 10_000_000;
+    private static final long WATCH_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A stopping node then ends the sessions that still wait for answers, while it has time to tell the cluster. */
+    private static final long LAST_ANSWER_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     final Node node;
     final WebRoutes routes;
@@ -36,7 +42,9 @@ final class Lobby {
     private final WaitingRoom<Channel> strangers;
     private final Set<Channel> admitted = new HashSet<>();
     private final Inflow inflow;
+    private final Set<CompletableFuture<Void>> endingSessions = new HashSet<>();
     private boolean isFinishing;
+    private boolean wasAlone;
 
     Lobby(WebPort.Site site, WebRoutes routes, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
@@ -48,6 +56,7 @@ final class Lobby {
                 loop, Runtime.getRuntime().maxMemory() / 16 / site.web().threads(), unsaved);
         strangers = new WaitingRoom<>(Math.ceilDiv(MOST_STRANGERS, site.web().threads()));
         mostAdmitted = Math.ceilDiv(site.web().maxConnections(), site.web().threads());
+        loop.execute(this::watchNode);
     }
 
     void enter(Channel socket) {
@@ -91,10 +100,13 @@ final class Lobby {
         return strangers.all().contains(socket);
     }
 
-    /** Completes once no answer is owed. From now on each answer ends its connection, so that callers go to another node. */
+    /**
+     * Completes once no answer is owed, and the sockets' sessions have ended. From now on each answer ends its connection, so that
+     * callers go to another node.
+     */
     CompletableFuture<Void> finish() {
         var finished = new CompletableFuture<Void>();
-        loop.execute(() -> finish(finished));
+        loop.execute(() -> finish(finished, loop.steadyNanos() + LAST_ANSWER_NANOS));
         return finished;
     }
 
@@ -102,10 +114,35 @@ final class Lobby {
         return isFinishing;
     }
 
-    private void finish(CompletableFuture<Void> finished) {
+    /** A node that starts to refuse new callers also lets go of those that wait, since it can give them no outcome. */
+    private void watchNode() {
+        loop.schedule(WATCH_NANOS - Math.floorMod(loop.steadyNanos(), WATCH_NANOS), this::watchNode);
+        boolean isAlone = node.isAlone();
+        if (isAlone && !wasAlone) {
+            for (Channel socket : List.copyOf(admitted)) {
+                if (socket.pipeline().last() instanceof Answering handler) {
+                    var _ = handler.endSession(Self.ALONE);
+                    if (handler.owesAnswer()) {
+                        var _ = socket.close();
+                    }
+                }
+            }
+        }
+        wasAlone = isAlone;
+    }
+
+    private void finish(CompletableFuture<Void> finished, long lastAnswerNanos) {
         isFinishing = true;
-        if (Stream.concat(strangers.all().stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
-            loop.schedule(FINISH_POLL_NANOS, () -> finish(finished));
+        for (Channel socket : List.copyOf(admitted)) {
+            if (socket.pipeline().last() instanceof Answering handler
+                    && (!handler.owesAnswer() || loop.steadyNanos() >= lastAnswerNanos)) {
+                endingSessions.add(handler.endSession("the node is stopping"));
+            }
+        }
+        endingSessions.removeIf(CompletableFuture::isDone);
+        if (!endingSessions.isEmpty()
+                || Stream.concat(strangers.all().stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
+            loop.schedule(FINISH_POLL_NANOS, () -> finish(finished, lastAnswerNanos));
         } else {
             finished.complete(null);
         }
