@@ -10,6 +10,9 @@ Found by: a model that read the code.
 
 **Cost.** When that room is full, a slow reader can lose its connection where the newcomer was refused before. With a key it can ask again.
 
-**Still open.** Callers that fill the room afresh every five seconds still deny others answers of over half their own size.
+**A second fix.** Callers that filled the room afresh every five seconds still denied others answers of over half their own size. So the room is also shared by holder:
+an answer gives way at once if its holder is left with as much as the newcomer's would have. A holder's own answers still do not close each other.
 
-**Test.** `UnsentAnswersTest.callersThatDoNotRead*`, `oneAsLargeAsTheirs*`.
+**Still open.** About a dozen holders with one fresh answer each deny others as before. Nothing tells those from readers that have just begun.
+
+**Test.** `UnsentAnswersTest.callersThatDoNotRead*`, `oneAsLargeAsTheirs*` and `oneHoldersFreshAnswers*`.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** JavaScript sessions that ask for more than the nodes' heaps hold. */
 class GatewayMemoryIT {
@@ -41,6 +42,28 @@ class GatewayMemoryIT {
                 Players.createRing(client, 1);
             }
             Scripts.run(cluster, "gateway/unreadable.test.js");
+        }
+    }
+
+    @Test
+    void uploadsToAPausedVatLeaveTheirTokensOtherRequestsAlone() throws Exception {
+        runOnOneSmallNode("gateway/paused-uploads.test.js");
+    }
+
+    @Test
+    @ExpectedToFail(value = "their pulls come behind all the calls", withExceptions = AssertionError.class)
+    void resultsThatAreAwaitedTogetherAreNotForgotten() throws Exception {
+        runOnOneSmallNode("gateway/awaited.test.js");
+    }
+
+    private static void runOnOneSmallNode(String script) throws Exception {
+        ClusterPlan plan =
+                ClusterPlan.of(1).replicas(1).heapMebibytes(256).javaOptions(List.of("-XX:ActiveProcessorCount=2"));
+        try (LocalCluster cluster = LocalCluster.start(plan)) {
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                Players.createRing(client, 1);
+            }
+            Scripts.run(cluster, script);
         }
     }
 

@@ -51,7 +51,7 @@ public final class PlainCall {
             return key == null
                     ? unkeyed.handle(request)
                     : new PlainCall(request, sessions)
-                            .start(key, !RequestKeys.prefersNotToWait(request), calls -> routes.charge(request, calls));
+                            .start(key, !request.prefersNotToWait(), calls -> routes.charge(request, calls));
         });
         routes.sharedGet(RequestKeys.OUTCOMES + "*", request -> {
             List<String> keys = RequestKeys.inAddress(request);

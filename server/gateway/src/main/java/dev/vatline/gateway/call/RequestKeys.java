@@ -17,7 +17,6 @@ final class RequestKeys {
 
     private static final Pattern QUOTED = Pattern.compile("^\"(.*)\"$");
     private static final Pattern PRINTABLE = Pattern.compile("[ -~]*");
-    private static final Pattern RESPOND_ASYNC = Pattern.compile("(?i)(^|,)\\s*+respond-async\\s*+($|[,;])");
 
     private RequestKeys() {}
 
@@ -63,10 +62,6 @@ final class RequestKeys {
                 && PRINTABLE.matcher(key).matches()
                 && key.equals(key.strip())
                 && !QUOTED.matcher(key).matches();
-    }
-
-    static boolean prefersNotToWait(Request request) {
-        return request.head().headers().getAll("prefer").stream().anyMatch(RESPOND_ASYNC.asPredicate());
     }
 
     /** Relative to the POST's address, so that it also holds behind a proxy. A proxy may rewrite a path's dots and slashes, but not a query. */

@@ -1,8 +1,10 @@
 package dev.vatline.gateway.session;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +23,12 @@ public final class UnsentAnswers {
 
     /** One session's count. Its loop owns it. */
     final class Account {
+        private final String holder;
         private long heldBytes;
+
+        Account(String holder) {
+            this.holder = holder;
+        }
 
         void add(long bytes) {
             heldBytes += bytes;
@@ -34,13 +41,13 @@ public final class UnsentAnswers {
 
         /**
          * Callers that do not read cannot keep another session from having one answer at a time, unless that is huge, or
-         * the spare room is full of fresh answers that are not much larger.
+         * the spare room is full of fresh answers that are not much larger, and whose holders have no more than this one would.
          */
         boolean hasRoomFor(long bytes) {
             long spareBytes = heldBytes <= SMALL_BYTES && bytes <= limitBytes / 4 ? limitBytes / 2 : 0;
             return bytes <= SMALL_BYTES
                     || totalBytes.get() + bytes <= limitBytes + spareBytes
-                    || (spareBytes > 0 && makeRoom(bytes, limitBytes + spareBytes));
+                    || (spareBytes > 0 && makeRoom(holder, bytes, limitBytes + spareBytes));
         }
     }
 
@@ -63,7 +70,7 @@ public final class UnsentAnswers {
         }
     }
 
-    private record Unread(long number, long bytes, long sinceNanos, Runnable close) {}
+    private record Unread(long number, String holder, long bytes, long sinceNanos, Runnable close) {}
 
     private final long limitBytes;
     private final AtomicLong totalBytes = new AtomicLong();
@@ -86,12 +93,12 @@ public final class UnsentAnswers {
      *
      * @param close ends its connection, from any thread, and must not wait for that
      */
-    Runnable mayGiveWay(long bytes, Runnable close) {
+    Runnable mayGiveWay(String holder, long bytes, Runnable close) {
         if (bytes <= SMALL_BYTES) {
             return () -> {};
         }
         synchronized (this) {
-            var answer = new Unread(++lastNumber, bytes, clock.getAsLong(), close);
+            var answer = new Unread(++lastNumber, holder, bytes, clock.getAsLong(), close);
             unread.add(answer);
             return () -> forget(answer);
         }
@@ -103,13 +110,24 @@ public final class UnsentAnswers {
         }
     }
 
-    /** Fresh answers of like sizes do not close each other, or a steady overload would let none finish. */
-    private synchronized boolean makeRoom(long bytes, long mostBytes) {
+    /**
+     * Fresh answers of like sizes do not close each other, or a steady overload would let none finish. But one gives way to another
+     * holder's if its own holder is left with at least as much as that one, which can therefore not go back and forth.
+     */
+    private synchronized boolean makeRoom(String holder, long bytes, long mostBytes) {
         long lackingBytes = totalBytes.get() - closingBytes + bytes - mostBytes;
         long nowNanos = clock.getAsLong();
         List<Unread> chosen = new ArrayList<>();
+        Map<String, Long> byHolder = new HashMap<>();
+        unread.forEach(answer -> byHolder.merge(answer.holder, answer.bytes, Long::sum));
+        long wantedBytes = byHolder.getOrDefault(holder, 0L) + bytes;
         for (Unread answer : unread) {
-            if (lackingBytes > 0 && (answer.bytes >= 2 * bytes || nowNanos - answer.sinceNanos >= GRACE_NANOS)) {
+            long leftBytes = byHolder.getOrDefault(answer.holder, 0L) - answer.bytes;
+            if (lackingBytes > 0
+                    && (answer.bytes >= 2 * bytes
+                            || nowNanos - answer.sinceNanos >= GRACE_NANOS
+                            || leftBytes >= wantedBytes)) {
+                byHolder.put(answer.holder, leftBytes);
                 chosen.add(answer);
                 lackingBytes -= answer.bytes;
             }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WebSessions {
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final int SMALL_BODY_BYTES = 16 << 10;
 
     /** A session that the short requests of one token share, so that none of them has to wait for one to start. */
     public final class Shared {
@@ -34,7 +35,8 @@ public final class WebSessions {
         private final NettyLoop loop;
         private final Key key;
         private final CallerMemory.Share share;
-        private final UnsentAnswers.Account unsent = answers.new Account();
+        private final String holder;
+        private final UnsentAnswers.Account unsent;
         private final Map<Integer, TicketQueue<Ticket, Boolean>> usedTickets = new HashMap<>();
         private final TicketStock newTickets;
         private boolean holdsBack;
@@ -47,6 +49,8 @@ public final class WebSessions {
             relay.showInAnyOrder(true);
             this.loop = request.loop();
             this.key = key;
+            holder = request.caller().token().grant().holder();
+            unsent = answers.new Account(holder);
             share = memory.share();
             newTickets = new TicketStock(relay, loop);
             relay.whenEnded(_ -> {
@@ -99,6 +103,7 @@ public final class WebSessions {
             int bytes = reply instanceof HttpReply.Content content ? content.body().length : 0;
             count(bytes);
             Runnable forget = answers.mayGiveWay(
+                    holder,
                     bytes,
                     () -> loop.execute(() -> {
                         var _ = request.socket().close();
@@ -129,7 +134,8 @@ public final class WebSessions {
         }
     }
 
-    private record Key(NettyLoop loop, String digest) {}
+    /** The cluster slows a whole session for the calls that it has waiting. So those that can pile up have a session apart. */
+    private record Key(NettyLoop loop, String digest, boolean canPileUp) {}
 
     private final WebPort.Site site;
     private final CallerMemory memory;
@@ -176,8 +182,9 @@ public final class WebSessions {
 
     /** The caller must {@linkplain Shared#leave(Request, HttpReply) leave} it. */
     public Shared join(Request request) {
+        boolean canPileUp = request.body().bytes().length > SMALL_BODY_BYTES || request.prefersNotToWait();
         Shared session = shared.computeIfAbsent(
-                new Key(request.loop(), request.caller().token().digest()), key -> new Shared(request, key));
+                new Key(request.loop(), request.caller().token().digest(), canPileUp), key -> new Shared(request, key));
         session.expiry.cancel();
         session.users++;
         return session;

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ public record Request(
     /** Where keyed calls come in batches, with their keys in the body. */
     public static final String BATCH_PATH = "/calls";
 
+    private static final Pattern RESPOND_ASYNC = Pattern.compile("(?i)(^|,)\\s*+respond-async\\s*+($|[,;])");
+
     /** A secret that the node accepted, and the token that it belongs to. */
     public record Bearer(Token token, String secret) {
         @Override
@@ -50,6 +53,10 @@ public record Request(
 
     public @Nullable String header(String name) {
         return head.headers().get(name);
+    }
+
+    public boolean prefersNotToWait() {
+        return head.headers().getAll("prefer").stream().anyMatch(RESPOND_ASYNC.asPredicate());
     }
 
     public Inflow.Meter meter() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -22,7 +23,7 @@ class UnsentAnswersTest {
     void batchesThatWaitAreRefusedPastTheirShareAndHoldNoSessionBack() {
         UnsentAnswers.Gathered first = answers.new Gathered();
         UnsentAnswers.Gathered second = answers.new Gathered();
-        UnsentAnswers.Account session = answers.new Account();
+        UnsentAnswers.Account session = answers.new Account("reader");
         session.add(ANSWER_BYTES);
 
         assertThat(first.add(2 * ANSWER_BYTES)).isTrue();
@@ -37,7 +38,7 @@ class UnsentAnswersTest {
     @Test
     void sessionsThatAreEachSmallAreHeldBackAndThenRefusedTogether() {
         List<UnsentAnswers.Account> sessions =
-                Stream.generate(() -> answers.new Account()).limit(4).toList();
+                Stream.generate(() -> answers.new Account("reader")).limit(4).toList();
         sessions.getFirst().add(ANSWER_BYTES);
         assertThat(sessions).noneMatch(UnsentAnswers.Account::shouldHoldBack);
 
@@ -52,7 +53,7 @@ class UnsentAnswersTest {
     void oneUnreadAnswerInEachOfManySessionsIsBoundedToo() {
         long heldBytes = 0;
         for (int token = 0; token < 100; token++) {
-            UnsentAnswers.Account session = answers.new Account();
+            UnsentAnswers.Account session = answers.new Account("reader");
             if (session.hasRoomFor(ANSWER_BYTES)) {
                 session.add(ANSWER_BYTES);
                 heldBytes += ANSWER_BYTES;
@@ -60,13 +61,13 @@ class UnsentAnswersTest {
         }
 
         assertThat(heldBytes).isEqualTo(LIMIT_BYTES * 3L / 2);
-        assertThat(answers.new Account().hasRoomFor(100)).isTrue();
+        assertThat(answers.new Account("reader").hasRoomFor(100)).isTrue();
     }
 
     @Test
     void aSessionWhoseCallersHaveReadGoesOnWhateverOthersHold() {
-        UnsentAnswers.Account reader = answers.new Account();
-        answers.new Account().add(LIMIT_BYTES);
+        UnsentAnswers.Account reader = answers.new Account("reader");
+        answers.new Account("reader").add(LIMIT_BYTES);
         reader.add(ANSWER_BYTES);
         reader.add(-ANSWER_BYTES);
 
@@ -78,15 +79,15 @@ class UnsentAnswersTest {
     void callersThatDoNotReadLeaveRoomForAnothersLargeAnswer() {
         fillWithUnreadAnswers();
 
-        assertThat(answers.new Account().hasRoomFor(256 << 10)).isTrue();
-        assertThat(answers.new Account().hasRoomFor(256 << 10)).isTrue();
+        assertThat(answers.new Account("reader").hasRoomFor(256 << 10)).isTrue();
+        assertThat(answers.new Account("reader").hasRoomFor(256 << 10)).isTrue();
         assertThat(closed).containsExactly(0);
     }
 
     @Test
     void oneAsLargeAsTheirsGetsRoomOnceTheyHaveHadTimeToRead() {
         fillWithUnreadAnswers();
-        UnsentAnswers.Account reader = answers.new Account();
+        UnsentAnswers.Account reader = answers.new Account("reader");
         assertThat(reader.hasRoomFor(ANSWER_BYTES)).isFalse();
         assertThat(closed).isEmpty();
 
@@ -97,8 +98,18 @@ class UnsentAnswersTest {
 
         assertThat(reader.hasRoomFor(ANSWER_BYTES)).isFalse();
         assertThat(closed).containsExactly(0);
-        assertThat(answers.new Account().hasRoomFor(ANSWER_BYTES)).isTrue();
+        assertThat(answers.new Account("reader").hasRoomFor(ANSWER_BYTES)).isTrue();
         assertThat(closed).containsExactly(0, 1);
+    }
+
+    @Test
+    void oneHoldersFreshAnswersGiveWayToAnotherHolderAndNotToItself() {
+        fillWithUnreadAnswers(_ -> "flood");
+
+        assertThat(answers.new Account("flood").hasRoomFor(ANSWER_BYTES)).isFalse();
+        assertThat(closed).isEmpty();
+        assertThat(answers.new Account("reader").hasRoomFor(ANSWER_BYTES)).isTrue();
+        assertThat(closed).containsExactly(0);
     }
 
     @Test
@@ -106,16 +117,21 @@ class UnsentAnswersTest {
     void callersThatHaveOnlyJustAskedLeaveRoomForOneOfNearlyTheirSize() {
         fillWithUnreadAnswers();
 
-        assertThat(answers.new Account().hasRoomFor(ANSWER_BYTES * 3L / 4)).isTrue();
+        assertThat(answers.new Account("reader").hasRoomFor(ANSWER_BYTES * 3L / 4))
+                .isTrue();
     }
 
     private void fillWithUnreadAnswers() {
+        fillWithUnreadAnswers(token -> "holder-" + token);
+    }
+
+    private void fillWithUnreadAnswers(IntFunction<String> holders) {
         for (int token = 0; token < 12; token++) {
             int caller = token;
-            UnsentAnswers.Account session = answers.new Account();
+            UnsentAnswers.Account session = answers.new Account(holders.apply(token));
             assertThat(session.hasRoomFor(ANSWER_BYTES)).isTrue();
             session.add(ANSWER_BYTES);
-            Runnable forget = answers.mayGiveWay(ANSWER_BYTES, () -> closed.add(caller));
+            Runnable forget = answers.mayGiveWay(holders.apply(caller), ANSWER_BYTES, () -> closed.add(caller));
             endings.add(() -> {
                 forget.run();
                 session.add(-ANSWER_BYTES);
