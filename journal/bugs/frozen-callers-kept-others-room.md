@@ -22,6 +22,8 @@ Found by: independent tests on real nodes.
 | Close a client whose backlog stands still, even if it pings | Buffers hide a slow reader's progress, so on narrow links many clients could close each other for ever. |
 | Close them whether or not anybody waits | A long pause of one caller would cost its connection for nothing. |
 
-Several frozen senders that were still waiting for their turns take five seconds each.
+Frozen callers that were still waiting for the room get it in their turn, and keep it for five seconds too. Eight clients, with room for two, delayed a sound one by 23 s in the simulator.
+
+The simulator counted a closed connection's backlog for as long as its path was frozen. A real one lets go of it within three seconds, so it now counts none.
 
 **Test.** `InflowTest` and `FrozenClientsTest`.

@@ -10,8 +10,10 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +44,7 @@ final class Lobby {
     private final WaitingRoom<Channel> strangers;
     private final Set<Channel> admitted = new HashSet<>();
     private final Inflow inflow;
-    private final Set<CompletableFuture<Void>> endingSessions = new HashSet<>();
+    private final Map<Channel, CompletableFuture<Void>> endingSessions = new HashMap<>();
     private boolean isFinishing;
     private boolean wasAlone;
 
@@ -136,10 +138,10 @@ final class Lobby {
         for (Channel socket : List.copyOf(admitted)) {
             if (socket.pipeline().last() instanceof Answering handler
                     && (!handler.owesAnswer() || loop.steadyNanos() >= lastAnswerNanos)) {
-                endingSessions.add(handler.endSession("the node is stopping"));
+                var _ = endingSessions.put(socket, handler.endSession("the node is stopping"));
             }
         }
-        endingSessions.removeIf(CompletableFuture::isDone);
+        endingSessions.values().removeIf(CompletableFuture::isDone);
         if (!endingSessions.isEmpty()
                 || Stream.concat(strangers.all().stream(), admitted.stream()).anyMatch(Lobby::isOwedAnswer)) {
             loop.schedule(FINISH_POLL_NANOS, () -> finish(finished, lastAnswerNanos));

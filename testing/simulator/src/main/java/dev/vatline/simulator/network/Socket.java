@@ -84,7 +84,7 @@ final class Socket implements Accepted {
 
     @Override
     public long backlogBytes() {
-        return outgoing.backlogBytes() + other().unreadBytes;
+        return closed ? 0 : outgoing.backlogBytes() + other().unreadBytes;
     }
 
     @Override

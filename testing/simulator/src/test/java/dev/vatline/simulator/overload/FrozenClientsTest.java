@@ -39,7 +39,8 @@ class FrozenClientsTest {
         }
 
         Promise<byte[]> sound = sink.give(RESULT_BYTES);
-        world.run(Duration.ofSeconds(15));
+        // The room holds two of them at a time, and each pair has about six seconds.
+        world.run(Duration.ofSeconds(30));
         assertThat(sound.isSettled()).isTrue();
 
         cuts.forEach(Cut::mend);
