@@ -36,7 +36,7 @@ class LongInboxesTest {
     @Test
     void nobodyWaitsForTheBacklogOfABriefStall() {
         var _ = run(1, 1_000, 0);
-        vat.inbox = Decoder.whole(new Encoder().number(1).number(999).finish(), Span::read);
+        vat.inbox = Decoder.whole(new Encoder().number(1).number(1_999).finish(), Span::read);
 
         assertThat(inboxes.waitMillis(vat, nowMillis + 30)).isZero();
     }
