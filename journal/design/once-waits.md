@@ -47,6 +47,9 @@ The session skips those acts if it has the key, just as for a repeat, so it need
 The session still finishes their early requests. They keep their losses, so `status` names their tokens. `EarlySender`, in the tests, rewrites today's requests into theirs with its own copy of the arithmetic,
 and `SavedEarlyRequestsTest` has requests that the real release saved. `OpenSum`, `KeyUse`, `EarlyKeys` and the whole sum can go with version 5's clients and their keys.
 
+No node can mend those losses. A request that such a client held has never been sent, so its session has had the same packets as if it had never been made.
+Refusing those clients at version 7 would end the loss. It was not built, since the manual says that they go on working, and revoking the tokens that `status` names already shuts them out.
+
 ## Two suspected wrong answers
 
 Both were real.
