@@ -24,4 +24,11 @@ That vat passed its quota, and its next `emit` failed with `OverQuota`.
 
 **What failed.** The first version moved a failed page to the heir's queue, and sent the next page to the lost shard. It filed 250 turns in each rest of five seconds.
 
+**A design for the next attempt,** which has been judged only on paper. Keep the late turns in their vats, in a second topic, so that they move as any entries do.
+
+- A host notes each shard that has left a part unanswered for two seconds, until that part settles. That bounds what waits in the link.
+- In the turn that finds a shard so noted, an act copies that shard's entries of the batch to the second topic of their own vats. The first topic then goes on.
+- The second topic is read once through whenever a note is lifted, by the same rule. So it is not rewritten again and again during an outage.
+- Late turns would still count toward their own vat's quota, but no other turn would wait behind them.
+
 **Test.** `StoryOutOfReachTest`, whose first case is expected to fail. The runs with bystanders demand stories only while no kernel is cut off.

@@ -23,7 +23,7 @@ The node now sends the console its values as text, and a key is the content of a
 
 **Left.** Turns of different kernels still go by those kernels' clocks, and within a millisecond by their depths, which cannot tell every cause. The console orders only its one page.
 
-A story still ends at "went on" if no program's turn decides the promise: after `NoSuchVat`, a service's answer, `break` or a resolver
+A story also ended at "went on" if no program's turn decided the promise: after `NoSuchVat`, a service's answer, `break` or a resolver
 outside the story. These designs were considered first:
 
 | Design | Trouble |
@@ -56,7 +56,25 @@ for each round.
 | Wait only if the result is no tail call's, and note each tail call where it ends | The wait covers services, `break` and resolvers. But a tail call can end with no program's turn in `Replies.reject`, `Sending.answer`, `Sending.refuse`, `Relay`, a host's turn, a client's object or a repair. Most have no vat to own the entry. |
 | A watcher that is told the outcome, but neither wants the result nor counts as a look | It is one mechanism for every case. It must travel with a `Reply`, which is a new form, and so needs a cluster version. |
 
-The second looks right.
+## The fix: a witness
 
-**Tests.** `TrueStoriesTest`, and `EventsIT` for the console's text. `aStoryHasAFailureThatNoTurnGave`, `aStoryHasAServicesAnswer` and
-`aStoryHasWhatAResolverOutsideItDecided` are expected to fail. `aRecordedCallsIgnoredTailCallCanBeRetried` fails with the withdrawn wait.
+The second design was built, from cluster version 7. `StoryOutcomes` saves a step of the kernel's own in the vat whose call went on. It waits for a new promise, whose
+watcher is a **witness** in the call's `Reply`. Tail calls pass witnesses along, and whatever ends a reply tells them. They do not make a result wanted, so failures are
+listed and retried as before. If the returned promise is no tail call's, the witness simply watches it.
+
+| Choice | Reason |
+|---|---|
+| The outcome's note has the form of a turn's | A reader of 0.6.0 shows it as a line `outcome()`. A newer one joins it to its turn, so no story gains a line. |
+| The note has its turn's time | The two are filed together and swept together, and no clock needs confirming. So a story does not say when the outcome came. |
+| A tail call within one story gets no witness | A loop would keep a step for each round. The first call's line has the outcome. |
+| A reply has at most 16 witnesses | A chain through more stories makes its next call an ordinary one, which cannot be retried. |
+
+The first version lost a witness that passed two forwarders in its own kernel. Its promise has no entry, so it looked like a result that the vat had let go.
+A chain through 41 stories showed that: 23 of them had no outcome.
+
+**Cost.** Each call that goes on in a story adds one saved step, one answer with a copy of the result, and one entry. Other calls carry no further byte.
+
+**Left.** The step ends with its vat. So if that vat is ended first, its line stays at "went on".
+
+**Tests.** `TrueStoriesTest`, and `EventsIT` for the console's text. `aRecordedCallsIgnoredTailCallCanBeRetried` fails with the withdrawn wait.
+`aStoryHasTheFailureThatTheEndOfItsVatCaused` is expected to fail. The witness is in the random runs with events, but their checker does not demand outcomes yet.

@@ -55,11 +55,8 @@ public final class HistoryCommand extends Connected {
         String arguments = turn.arguments() == null
                 ? "too large to keep"
                 : turn.arguments().stream().map(HistoryCommand::json).collect(Collectors.joining(", "));
-        String outcome = switch (turn.ending()) {
-            case RETURNED -> "returned " + json(turn.result());
-            case WENT_ON -> "went on";
-            case FAILED -> "failed with " + turn.result();
-        };
+        String outcome = describe(turn.ending(), turn.result())
+                + (turn.laterEnding() == null ? "" : ", and then " + describe(turn.laterEnding(), turn.result()));
         return "%s  %s  %s %s%s(%s) %s  [%s %.12s]%s"
                 .formatted(
                         turn.time(),
@@ -72,6 +69,14 @@ public final class HistoryCommand extends Connected {
                         turn.program(),
                         turn.version(),
                         turn.depth() == Requester.Story.MOST_DEPTH ? " (what followed is not recorded)" : "");
+    }
+
+    private static String describe(Story.Ending ending, @Nullable Object result) {
+        return switch (ending) {
+            case RETURNED -> "returned " + json(result);
+            case WENT_ON -> "went on";
+            case FAILED -> "failed with " + result;
+        };
     }
 
     private static String json(@Nullable Object value) {

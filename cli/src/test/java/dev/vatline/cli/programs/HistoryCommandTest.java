@@ -30,6 +30,7 @@ class HistoryCommandTest {
                 List.of("p1"),
                 Story.Ending.RETURNED,
                 1,
+                null,
                 "ann",
                 null,
                 isDirect,

@@ -3,6 +3,8 @@ package dev.vatline.wire;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ public record TurnNote(
     /** The hosts' table that keeps the notes. No diagnosis shows its values. */
     public static final String TABLE = "stories";
 
+    private static final String OUTCOME = "*outcome";
+
+    /** The CBOR of {@code ["outcome"]}. */
+    private static final Value OUTCOME_MESSAGE =
+            new Value(HexFormat.of().parseHex("81676f7574636f6d65"), Value.EMPTY.references());
+
     private static final int MOST_BYTES = 16 << 10;
 
     /** Enough for a method's name. */
@@ -43,6 +51,16 @@ public record TurnNote(
             case Outcome.Reference _ -> outcome;
         };
         return new TurnNote(program, version, isStep, kept, isWhole, small);
+    }
+
+    /** The note of what came of the promise that a turn returned. A reader of 0.6.0 takes it for a turn {@code outcome()}. */
+    public static TurnNote ofOutcome(long turn, Outcome outcome) {
+        return of(OUTCOME, Long.toString(turn), false, OUTCOME_MESSAGE, outcome);
+    }
+
+    /** The name in the id of the turn's entry, if this is the note of an outcome. */
+    public OptionalLong outcomeOf() {
+        return program.equals(OUTCOME) ? OptionalLong.of(Long.parseLong(version)) : OptionalLong.empty();
     }
 
     public byte[] encode() {

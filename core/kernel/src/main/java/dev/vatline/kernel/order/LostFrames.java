@@ -45,7 +45,7 @@ public record LostFrames(
     private static boolean isLeftToOperator(Frame frame) {
         return switch (MoveFrame.inside(frame)) {
             case Frame.Unseen unseen -> unseen.look() != Frame.Look.NOT_YET;
-            case Call call -> call.reply().equals(Reply.NONE);
+            case Call call -> !call.reply().isWanted();
             case Frame.Watch watch ->
                 Replies.isOperator(watch.watcher().holder(), watch.watcher().ticket());
             case MoveFrame.Queued queued -> isLeftToOperator(queued.frame());

@@ -38,17 +38,17 @@ public record Replies(
         TracedCalls traced,
         Supplier<FailureList> failures,
         BooleanSupplier isRestored) {
-    /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
+    /** The same reply, or an unwanted one if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
         if (reply.place() == Names.NONE) {
             return reply;
         }
         Place place = places.peek(reply.place());
         if (place == null || places.removeIfUnwanted(reply.place())) {
-            return Reply.NONE;
+            return Reply.NONE.withWitnesses(reply.witnesses());
         }
         return reply.watcher() != null && reply.watcher().ticket() == place.cancelledTicket
-                ? new Reply(reply.place(), reply.isHidden(), reply.tailCalls(), null)
+                ? new Reply(reply.place(), reply.isHidden(), reply.tailCalls(), null, reply.witnesses())
                 : reply;
     }
 
@@ -109,14 +109,32 @@ public record Replies(
 
     private void fail(Reply reply, long vat, Outcome.Failure failure, Answer toWatcher) {
         Reply wanted = stillWanted(reply);
-        if (wanted.equals(Reply.NONE)) {
+        if (!wanted.isWanted()) {
             failures.get().add(vat, failure, 1);
         }
+        tellWitnesses(reply, failure);
         if (wanted.watcher() != null) {
             answer(wanted.watcher(), _ -> toWatcher);
         }
         if (wanted.place() != Names.NONE) {
             places.resolve(wanted.place(), Answer.of(failure), false);
+        }
+    }
+
+    /** For a call whose failure is listed by other means. */
+    public void tellWitnesses(Reply reply, Outcome.Failure failure) {
+        for (Watcher witness : reply.witnesses()) {
+            answer(witness, _ -> Answer.of(failure));
+        }
+    }
+
+    /** Gives a watcher an outcome in terms of a vat's c-list, or sends it on if that is a promise. */
+    void tell(Watcher watcher, long vat, Packing.Known known, boolean ran) {
+        if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
+            Frame watch = new Frame.Watch(name, false, watcher.past(ran));
+            handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
+        } else {
+            answer(watcher, carrier -> packing.answer(vat, known, carrier));
         }
     }
 
@@ -129,18 +147,18 @@ public record Replies(
         Reply wanted = stillWanted(reply);
         Watcher watcher = wanted.watcher();
         if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-            watcher = wanted.equals(Reply.NONE) ? operator(failures.get().ownerFor(vat)) : watcher;
+            watcher = wanted.isWanted() ? watcher : operator(failures.get().ownerFor(vat));
             Place returned = places.edit(name);
             if (returned != null) {
                 returned.tailCalls = Math.max(returned.tailCalls, wanted.tailCalls() + 1);
                 noteRounds(vat, returned, wanted);
             }
-            if (watcher != null) {
-                Frame watch = new Frame.Watch(name, false, watcher.past(ran));
-                handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
-            }
-        } else if (watcher != null) {
-            answer(watcher, carrier -> packing.answer(vat, known, carrier));
+        }
+        if (watcher != null) {
+            tell(watcher, vat, known, ran);
+        }
+        for (int i = 0; i < reply.witnesses().size(); i++) {
+            tell(reply.witnesses().get(i), vat, known, ran);
         }
         if (wanted.place() != Names.NONE) {
             Resolution resolution = resolution(vat, known);

@@ -43,6 +43,7 @@ public final class Retirement {
     private record Lingerer(long sequence, long holder, long name) {}
 
     private final int self;
+    private final Store store;
     private final RunQueue agenda;
     private final Links links;
     private final Abandonments abandonments;
@@ -79,6 +80,7 @@ public final class Retirement {
         this.homes = homes;
         kept = store.table(Space.KEPT_ENTRIES, (always, out) -> out.flag(always), Decoder::flag);
         this.handles = handles;
+        this.store = store;
         this.clists = clists;
         this.shortening = shortening;
         this.loops = loops;
@@ -189,7 +191,16 @@ public final class Retirement {
         long vat = watcher.holder();
         // A result that a vat or a host only awaits may have no entry yet.
         boolean hadEntry = vat != Names.NONE && !Names.isPromise(vat) && !Names.isSystemVat(vat) && !watcher.isSole();
-        return hadEntry && watcher.kernel() == self && homes.isHere(vat) && clists.peek(vat, watcher.ticket()) == null;
+        return hadEntry
+                && watcher.kernel() == self
+                && homes.isHere(vat)
+                && clists.peek(vat, watcher.ticket()) == null
+                && !isImplied(vat, watcher.ticket());
+    }
+
+    /** Whether a step stands for a promise's entry, as it does for a witness's. */
+    private boolean isImplied(long vat, long promise) {
+        return store.tableOf(Space.CONTINUATIONS).peek(vat, Names.beside(promise, 0, Names.Kind.RECORD)) != null;
     }
 
     /** As {@link #notePassed} for this kernel, when the step ends. One packet can end many relays, and each look may list the gate. */

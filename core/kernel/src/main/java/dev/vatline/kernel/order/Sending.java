@@ -273,6 +273,11 @@ public final class Sending {
         return Names.of(Names.maker(resolver), Names.serial(resolver) - 1, Names.Kind.PROMISE);
     }
 
+    /** Tells a witness what comes of an outcome. */
+    public void tell(Watcher witness, long vat, Outcome outcome) {
+        replies.tell(witness, vat, packing.follow(vat, outcome), true);
+    }
+
     /** Answers the first message of a call, and sends the rest of its chain to what that returned. */
     public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace) {
         answer(vat, call, outcome, trace, true, false);

@@ -334,6 +334,7 @@ public final class Survey extends Tally {
     public void waiting(Call call) {
         Watcher watcher = call.reply().watcher();
         paths.watcher(watcher);
+        call.reply().witnesses().forEach(witness -> paths.answer(witness.holder(), witness.ticket()));
         if (watcher != null && abandoned.contains(watcher.kernel()) && !watcher.isSole()) {
             callers.add(watcher.namesVat() ? watcher.holder() : Names.NONE);
         }

@@ -78,7 +78,12 @@ public final class Continuations {
 
     /** For a step of the kernel's own. */
     public void add(long vat, Act.Await await) {
-        add(vat, await, null, null, Names.NONE);
+        add(vat, await, null);
+    }
+
+    /** For a step of the kernel's own in a story. */
+    void add(long vat, Act.Await await, @Nullable Requester requester) {
+        add(vat, await, null, requester, Names.NONE);
     }
 
     private void add(

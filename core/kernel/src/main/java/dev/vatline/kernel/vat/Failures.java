@@ -248,7 +248,7 @@ public final class Failures implements FailureList {
     public boolean failAndKeep(
             Vat vat, Call call, @Nullable CallId callId, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
-        boolean isWanted = !reply.equals(Reply.NONE);
+        boolean isWanted = reply.isWanted();
         if (vat.isEnding
                 || Names.isHost(call.target())
                 || call.context().grant() != null
@@ -271,6 +271,7 @@ public final class Failures implements FailureList {
             replies.failUndone(reply, isChain ? failure.asNotRun() : failure);
         } else {
             record(vat.id, kept, failure);
+            replies.tellWitnesses(reply, failure);
         }
         return true;
     }

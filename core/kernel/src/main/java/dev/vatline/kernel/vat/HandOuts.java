@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * originals, so any other result is refused instead. But a feed's consumer can ask for nothing smaller, and could never get
  * past that entry.
  */
-public record HandOuts(Store store, Caps caps, Continuations continuations, Protocol protocol) {
+public record HandOuts(Store store, Caps caps, Continuations continuations, Protocol protocol, StoryOutcomes stories) {
     /** How many stand-ins one step resolves. */
     private static final int LOT = 16;
 
@@ -42,13 +42,22 @@ public record HandOuts(Store store, Caps caps, Continuations continuations, Prot
     /** How many promises are replaced before the result is weighed again. */
     private static final int ROUND = 25_000;
 
-    /** Whether a program's saved step is the kernel's own, for {@link #resume}. */
+    /** Whether a program's saved step is the kernel's own. It is a lot, or is for {@link StoryOutcomes}. */
     public static boolean owns(Continuation step) {
         return step.object == Names.NONE;
     }
 
-    /** Resolves a lot. Its message has each stand-in's resolver and then its original. */
-    public void resume(long vat, long id, Continuation lot) {
+    /** Runs a step of the kernel's own. */
+    public void resume(long vat, long id, Continuation step) {
+        if (StoryOutcomes.owns(step)) {
+            stories.resume(vat, id, step);
+        } else {
+            resolve(vat, id, step);
+        }
+    }
+
+    /** A lot's message has each stand-in's resolver and then its original. */
+    private void resolve(long vat, long id, Continuation lot) {
         continuations.take(vat, id);
         long[] names = lot.message.references();
         for (int i = 0; i < names.length; i += 2) {

@@ -41,7 +41,7 @@ public final class ImpliedEntries {
         return keys.subSet(from, to).stream().limit(limit).toList();
     }
 
-    /** An entry's row, or the one that it would have if it were not implied. */
+    /** An entry's row, or the one that it would have if it were not implied. A witness's ticket is no program's promise, and is left out. */
     public static byte @Nullable [] row(Rows rows, byte[] key) {
         Key entry = Key.of(key);
         byte[] row = rows.get(key);
@@ -50,6 +50,8 @@ public final class ImpliedEntries {
         }
         byte[] saved = rows.get(Key.toBytes(Space.CONTINUATIONS, entry.major(), stepOf(entry.minor())));
         Continuation step = saved == null ? null : Continuation.read(UnreadBlob.open(saved, _ -> new byte[0]));
-        return step != null && step.impliesEntry ? step.impliedEntry().encode() : null;
+        return step != null && step.impliesEntry && !StoryOutcomes.owns(step)
+                ? step.impliedEntry().encode()
+                : null;
     }
 }

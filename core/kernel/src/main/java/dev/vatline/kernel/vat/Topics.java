@@ -18,6 +18,7 @@ import dev.vatline.kernel.vat.TopicRows.Pointer;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.ReadPosition;
+import dev.vatline.wire.Requester;
 import dev.vatline.wire.TopicEntry;
 import dev.vatline.wire.TurnNote;
 import dev.vatline.wire.Value;
@@ -103,25 +104,31 @@ public final class Topics implements TopicReader {
     }
 
     public void emit(Actor actor, String topic, byte[] item) {
-        long vat = actor.vat();
+        emit(actor.vat(), actor.requester(), timeOf(actor.vat()), topic, item);
+    }
+
+    /** Returns the name in the entry's id. */
+    long emit(long vat, @Nullable Requester requester, long timeMillis, String topic, byte[] item) {
         TopicLog log = log(topic);
         Head head = Objects.requireNonNullElse(rows.head(vat, topic), new Head(1, 1, log.end(), 0));
         var id = new CallId(protocol.callIds.randomBits(), store.fresh(Names.Kind.OBJECT));
-        long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
-        rows.put(vat, topic, new TopicEntry("", head.next(), id, timeMillis, actor.requester(), item));
+        rows.put(vat, topic, new TopicEntry("", head.next(), id, timeMillis, requester, item));
         rows.put(vat, topic, new Head(head.first(), head.next() + 1, head.since(), head.edition()));
-        append(topic, log, new Pointer(log.end(), 1, vat, head.next(), timeMillis));
+        append(topic, log, new Pointer(log.end(), 1, vat, head.next(), timeOf(vat)));
+        return id.name();
     }
 
-    /** Leaves a note of a turn that is in a story, even if it failed. No quota refuses that. */
-    public void record(Vat vat, Actor actor, boolean isStep, Value message, Turn turn) {
-        if (actor.isRecorded()) {
-            emit(
-                    actor,
-                    TurnNote.TOPIC,
-                    TurnNote.of(vat.program, actor.digest, isStep, message, outcomeOf(turn))
-                            .encode());
+    private long timeOf(long vat) {
+        return protocol.homes.timeOf(vat, store.timeMillis());
+    }
+
+    /** Leaves a note of a turn that is in a story, even if it failed. No quota refuses that. Returns its name, or {@link Names#NONE}. */
+    public long record(Vat vat, Actor actor, boolean isStep, Value message, Turn turn) {
+        if (!actor.isRecorded()) {
+            return Names.NONE;
         }
+        TurnNote note = TurnNote.of(vat.program, actor.digest, isStep, message, outcomeOf(turn));
+        return emit(vat.id, actor.requester(), timeOf(vat.id), TurnNote.TOPIC, note.encode());
     }
 
     /** Whether a row has recorded turns, which take a right of their own to read. */

@@ -10,7 +10,10 @@ import dev.vatline.wire.TopicEntry;
 import dev.vatline.wire.TurnNote;
 import dev.vatline.wire.Value;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -29,7 +32,7 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
     /** How a turn ended. */
     public enum Ending {
         RETURNED,
-        /** It returned a promise, which later turns decide. */
+        /** It returned a promise, which is decided later. */
         WENT_ON,
         /** It was undone. */
         FAILED
@@ -40,7 +43,8 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
      *
      * @param depth how many turns led to it from the recorded method's
      * @param arguments null if they were too large to keep
-     * @param result the value, or the failure's text
+     * @param result the value, or the failure's text. If it went on, that is of the later ending, or else the promise's name.
+     * @param laterEnding what came of it after it went on, if that is known
      * @param version the SHA-256 of the program's jar
      */
     public record Turn(
@@ -52,11 +56,15 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
             @Nullable List<?> arguments,
             Ending ending,
             @Nullable Object result,
+            @Nullable Ending laterEnding,
             @Nullable String holder,
             @Nullable String requestKey,
             boolean isDirect,
             String program,
             String version) {}
+
+    /** Names a turn. A restored cluster can give an entry's name again, but only later. */
+    private record Ran(long timeMillis, long name) {}
 
     public List<Turn> turns() {
         return turnsOf(List.of(this));
@@ -64,18 +72,27 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
 
     /** Oldest first, and as their programs wrote them. */
     public static List<Turn> turnsOf(List<Story> pages) {
-        List<TopicEntry> all =
-                pages.stream().flatMap(page -> page.entries.list().stream()).toList();
-        return TurnOrder.sorted(all).stream().flatMap(Story::turnsIn).toList();
+        List<TopicEntry> turns = new ArrayList<>();
+        Map<Ran, TurnNote> outcomes = new HashMap<>();
+        pages.stream().flatMap(page -> page.entries.list().stream()).forEach(entry -> {
+            TurnNote note = TurnNote.decode(entry.item());
+            note.outcomeOf()
+                    .ifPresentOrElse(
+                            turn -> outcomes.put(new Ran(entry.timeMillis(), turn), note), () -> turns.add(entry));
+        });
+        return TurnOrder.sorted(turns).stream()
+                .flatMap(turn -> turnsIn(
+                        turn, outcomes.get(new Ran(turn.timeMillis(), turn.id().name()))))
+                .toList();
     }
 
-    private static Stream<Turn> turnsIn(TopicEntry entry) {
+    private static Stream<Turn> turnsIn(TopicEntry entry, @Nullable TurnNote later) {
         TurnNote note = TurnNote.decode(entry.item());
         if (isMakingALane(note)) {
             return Stream.empty();
         }
         List<Value> messages = note.isMessageWhole() ? LaneMessages.asWritten(note.message()) : List.of(note.message());
-        return messages.stream().map(message -> turnOf(entry, note, message));
+        return messages.stream().map(message -> turnOf(entry, note, message, later));
     }
 
     /** A caller's own method of that name would have gone on. */
@@ -85,7 +102,7 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
                 && endingOf(note.outcome()) == Ending.RETURNED;
     }
 
-    private static Turn turnOf(TopicEntry entry, TurnNote note, Value message) {
+    private static Turn turnOf(TopicEntry entry, TurnNote note, Value message, @Nullable TurnNote later) {
         Requester requester = Objects.requireNonNull(entry.requester());
         return new Turn(
                 Instant.ofEpochMilli(entry.timeMillis()).toString(),
@@ -95,7 +112,8 @@ public record Story(Batch entries, Optional<Cursor> rest, boolean mayLackTurns) 
                 note.isStep(),
                 note.isMessageWhole() ? argumentsOf(message) : null,
                 endingOf(note.outcome()),
-                resultOf(note.outcome()),
+                resultOf((later == null ? note : later).outcome()),
+                later == null ? null : endingOf(later.outcome()),
                 requester.holder().isEmpty() ? null : requester.holder(),
                 requester.key(),
                 requester.isDirect(),

@@ -20,6 +20,7 @@ public final class StoryPage {
     /**
      * Its values are text, since a browser would round long numbers and reorder keys.
      *
+     * @param ending the later one, if that is known
      * @param result JSON, or a failure's words
      */
     private record Line(
@@ -34,15 +35,14 @@ public final class StoryPage {
             String program,
             String version) {
         static Line of(Story.Turn turn) {
+            Story.Ending ending = Objects.requireNonNullElse(turn.laterEnding(), turn.ending());
             return new Line(
                     turn.time(),
                     turn.vat(),
                     turn.method(),
                     turn.arguments() == null ? null : JsonValues.write(turn.arguments()),
-                    turn.ending(),
-                    turn.ending() == Story.Ending.FAILED
-                            ? String.valueOf(turn.result())
-                            : JsonValues.write(turn.result()),
+                    ending,
+                    ending == Story.Ending.FAILED ? String.valueOf(turn.result()) : JsonValues.write(turn.result()),
                     turn.holder(),
                     turn.isDirect(),
                     turn.program(),

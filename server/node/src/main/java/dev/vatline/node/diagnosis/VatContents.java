@@ -272,13 +272,13 @@ public record VatContents(
     }
 
     static Continuation continuation(Probe probe, int kernel, Fact.Continuing step) {
-        // A session's only continuations are those that forget its idempotency keys.
-        boolean isExpiry = step.object() == Names.NONE;
+        boolean isKernels = step.object() == Names.NONE;
+        String job = step.promises().length > 0 ? "record an outcome in a story" : "forget an idempotency key";
         return new Continuation(
                 Names.show(step.id()),
-                isExpiry ? "" : Names.show(step.object()),
-                isExpiry ? "forget an idempotency key" : Words.label(step.message()),
-                isExpiry ? null : plain(step.message()),
+                isKernels ? "" : Names.show(step.object()),
+                isKernels ? job : Words.label(step.message()),
+                isKernels ? null : plain(step.message()),
                 Words.names(step.promises()),
                 step.missing(),
                 step.deadlineMillis() == Act.Await.NEVER

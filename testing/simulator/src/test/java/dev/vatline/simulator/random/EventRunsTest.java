@@ -77,7 +77,7 @@ class EventRunsTest {
 
     @Test
     void theRunsFailIfNoTurnIsRecorded() throws ReflectiveOperationException {
-        assertCaught("kernel.vat.Topics", "record", CodeBuilder::return_, "a topic broke its promise");
+        assertCaught("kernel.vat.Topics", "record", code -> code.lconst_0().lreturn(), "a topic broke its promise");
     }
 
     private static void assertCaught(String className, String method, Consumer<CodeBuilder> body, String symptom)

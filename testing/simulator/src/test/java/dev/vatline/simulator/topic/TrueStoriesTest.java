@@ -13,12 +13,18 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.diagnosis.Incident;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
+import dev.vatline.values.topic.Story.Ending;
 import dev.vatline.values.topic.Story.Turn;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,6 +63,11 @@ class TrueStoriesTest {
         Promise<Boolean> hold(String reference);
 
         void release();
+
+        void forget();
+
+        @Recorded(key = Recorded.FIRST_ARGUMENT)
+        Promise<Boolean> passOn(String reference, Hub next, int rounds, boolean renames);
     }
 
     interface HubSteps {
@@ -106,10 +117,24 @@ class TrueStoriesTest {
         }
 
         @Override
+        public void forget() {
+            held = null;
+        }
+
+        @Override
+        public Promise<Boolean> passOn(String reference, Hub next, int rounds, boolean renames) {
+            String key = renames ? "p" + rounds : reference;
+            return rounds == 0 ? next.hold(reference) : next.passOn(key, this, rounds - 1, renames);
+        }
+
+        @Override
         public void release() {
             Objects.requireNonNull(held).resolver().resolve(true);
         }
     }
+
+    /** The kernel that has filed a test's one story waits to sweep it. */
+    private static final int STEPS_OF_THE_INDEX = 1;
 
     private final World world = World.plan().regions("east").start();
     private final Client client = world.client("east");
@@ -156,7 +181,6 @@ class TrueStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only programs' turns are noted", withExceptions = AssertionError.class)
     void aStoryHasAFailureThatNoTurnGave() {
         Promise<Boolean> result = hub.screen("p1", "nobody");
         world.runUntil(result::isSettled);
@@ -167,7 +191,6 @@ class TrueStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only programs' turns are noted", withExceptions = AssertionError.class)
     void aStoryHasAServicesAnswer() {
         client.await(hub.screen("p1", "sanctions"));
 
@@ -175,13 +198,101 @@ class TrueStoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the story's own turns are noted", withExceptions = AssertionError.class)
     void aStoryHasWhatAResolverOutsideItDecided() {
         Promise<Boolean> result = hub.hold("p1");
         hub.release();
         client.await(result);
 
         assertThat(story("p1").getLast().result()).isEqualTo(true);
+    }
+
+    @Test
+    void aStoryHasTheFailureOfAResolverThatIsDroppedThoughNobodyWantsTheResult() {
+        client.release(hub.hold("p1"));
+        world.settle();
+        hub.forget();
+
+        assertThat(story("p1").getLast().result()).asString().contains("ResolverDropped");
+        assertThat(world.census().continuations()).isEqualTo(STEPS_OF_THE_INDEX);
+    }
+
+    @Test
+    void aStoryHasItsOutcomeThoughItsVatHasMovedMeanwhile() {
+        Hub payee = office("payee", 0);
+        Promise<Boolean> result = hub.passOn("p1", payee, 0, false);
+        world.settle();
+        client.await(client.frontDesk().move(Move.to("hub", 0, Move.Authority.FORCED)));
+        payee.release();
+        client.await(result);
+
+        assertThat(story("p1").getFirst())
+                .extracting(Turn::laterEnding, Turn::result)
+                .containsExactly(Ending.RETURNED, true);
+    }
+
+    @Test
+    void aPausedVatRecordsTheOutcomeOnceItIsResumed() {
+        Hub payee = office("payee", 0);
+        Promise<Boolean> result = hub.passOn("p1", payee, 0, false);
+        world.settle();
+        pauseHub(true);
+        payee.release();
+        assertThat(client.await(result)).isTrue();
+        pauseHub(false);
+
+        assertThat(story("p1"))
+                .extracting(Turn::method, Turn::laterEnding)
+                .contains(tuple("passOn", Ending.RETURNED))
+                .hasSize(2);
+    }
+
+    @Test
+    void aVatThatEndsWhileItsStoryWaitsLeavesNothing() {
+        Hub payee = office("payee", 0);
+        Promise<Boolean> result = hub.passOn("p1", payee, 0, false);
+        world.settle();
+        client.await(client.end("hub"));
+        payee.release();
+
+        assertThat(client.await(result)).isTrue();
+        world.settle();
+        assertThat(world.census().continuations()).isEqualTo(STEPS_OF_THE_INDEX);
+        assertThat(world.census().failures()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the step that records an outcome ends with its vat", withExceptions = AssertionError.class)
+    void aStoryHasTheFailureThatTheEndOfItsVatCaused() {
+        Promise<Boolean> result = hub.hold("p1");
+        world.settle();
+        client.await(client.end("hub"));
+        world.runUntil(result::isSettled);
+
+        assertThat(story("p1").getLast().laterEnding()).isEqualTo(Ending.FAILED);
+    }
+
+    @Test
+    void aLoopOfTailCallsInOneStoryWaitsOnce() {
+        var _ = hub.passOn("p1", office("payee", 0), 100, false);
+        world.settle();
+
+        assertThat(world.census().continuations()).isEqualTo(STEPS_OF_THE_INDEX + 1);
+    }
+
+    @Test
+    void eachOfManyStoriesThatTailCallsPassThroughHasTheOutcome() {
+        Hub payee = office("payee", 0);
+        Promise<Boolean> result = hub.passOn("p41", payee, 40, true);
+        world.settle();
+        payee.release();
+        client.await(result);
+
+        for (int number = 1; number <= 41; number++) {
+            assertThat(story("p" + number))
+                    .filteredOn(turn -> turn.method().equals("passOn"))
+                    .extracting(Turn::result)
+                    .containsExactly(true);
+        }
     }
 
     @ParameterizedTest
@@ -201,6 +312,18 @@ class TrueStoriesTest {
         assertThat(failures.list(10).oldest())
                 .extracting(Incident::message, Incident::canRetry)
                 .containsExactly(tuple("the account is closed", true));
+        assertThat(story("p1").getFirst().laterEnding()).isEqualTo(Ending.FAILED);
+    }
+
+    private void pauseHub(boolean isPaused) {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Pause("hub", isPaused))))
+                .expect(AdminReply.Done.class);
+        world.run(Duration.ofSeconds(5));
+    }
+
+    private Hub office(String name, int kernel) {
+        return client.await(
+                client.create(name, Hub.class, Blueprint.of(Office.class).onKernel(kernel)));
     }
 
     private List<Turn> story(String key) {
