@@ -6,9 +6,8 @@
 
 **Fix.** A poll fails with `Timeout` ten seconds after its `wait`. That also covers a subscriber whose kernel has no leader.
 
-**Left.** A paused service still cannot be described or changed. The plan is that a pause stops only its attempts, by the `isHeld` that a restored cluster uses,
-with quick ticks until the resume. That has not been built. `LanesFromBeforeTheRaiseTest` holds a raise open with a paused service, and would need another way.
+Since then, [a pause stops only a service's attempts](a-paused-service-could-not-be-changed.md), so such a poll just gets no events.
 
-**Test.** `EventsIT.twoHoldersApproveAndOnlyAnAuditorReadsTheStory`. `PauseTest.aPausedServiceCanBeDescribedAndChanged` is expected to fail.
+**Test.** `EventsIT.twoHoldersApproveAndOnlyAnAuditorReadsTheStory`
 
 Found by: two independent tests.

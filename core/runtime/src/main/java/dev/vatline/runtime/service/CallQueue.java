@@ -168,11 +168,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 waitingCalls,
                 runningCalls,
                 oldest.map(head -> millis() - head.sinceMillis()).orElse(0L),
-                oldest.map(this::troubleOf).orElse("")));
+                isPaused() ? "it is paused" : oldest.map(this::troubleOf).orElse("")));
     }
 
     private String troubleOf(Head oldest) {
-        if (isHeld()) {
+        if (holdsPosts()) {
             return "its node has hold_posts = true, as after a trial restore";
         }
         // A node posts a call again as soon as it is ready.
@@ -316,8 +316,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         breaking.remove(source);
     }
 
+    /** A pause makes calls wait, and must not have them refused. */
     private boolean isFull() {
-        return waitingBytes >= policy.backlogBytes();
+        return waitingBytes >= policy.backlogBytes() && !isPaused();
     }
 
     @Override
@@ -413,6 +414,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 tickAfter(TICK_MILLIS);
             }
         }
+        watchForResume();
         if (onlyReads ? !readyBatches(Math.min(1, freePlaces())).isEmpty() : hasWork()) {
             wakeWorkers();
             return Promise.of(new Batch(policy, jobs, Optional.empty()));
@@ -472,7 +474,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void tick() {
-        if (!isHeld()) {
+        if (!holdsPosts()) {
             countSilence();
         }
         if (unreviewed > 0) {
@@ -491,7 +493,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             tickAfter(TICK_MILLIS);
         } else if (waitingCalls == 0) {
             silentTicks.clear();
-        } else if (unreviewed > 0 || policy.endpoint().isPresent()) {
+        } else if (unreviewed > 0 || policy.endpoint().isPresent() || isPaused()) {
             tickAfter(TICK_MILLIS);
         } else {
             long untilOverdue = policy.giveUpAfter()
@@ -802,10 +804,27 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (freePlaces() > 0) {
             wakeWorkers();
         }
+        watchForResume();
     }
 
-    /** While it is held, no attempt starts, and neither a call nor a worker is given up for the time that passes. */
+    /** Nothing tells a service that its pause has ended, so the next tick wakes its workers. */
+    private void watchForResume() {
+        if (!ticksQuickly && nextTick != null && isPaused()) {
+            tickAfter(TICK_MILLIS);
+        }
+    }
+
+    /** While it is held, no attempt starts, and the policy gives up no call for the time that passes. */
     private boolean isHeld() {
+        return holdsPosts() || isPaused();
+    }
+
+    private boolean isPaused() {
+        return ServiceProgram.cluster().isPaused(vatName());
+    }
+
+    /** No node posts meanwhile, so none is taken for silent. */
+    private boolean holdsPosts() {
         return policy.endpoint().isPresent() && ServiceProgram.holdsPosts();
     }
 

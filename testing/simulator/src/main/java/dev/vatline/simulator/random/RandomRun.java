@@ -271,7 +271,9 @@ public final class RandomRun {
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     BusyKernel busy = new BusyKernel(id, bursts, trueMillis);
                     Programs counted = setting.isTimed() ? busy.counting(programs) : programs;
-                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), counted, settings, trueTime);
+                    Programs stalling =
+                            setting.chores().contains(Chore.BREAK_LANES) ? StalledServices.around(counted) : counted;
+                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), stalling, settings, trueTime);
                     if (setting.isTimed()) {
                         kernel = told(
                                 witness.hearingClients(busy.around(kernel)),

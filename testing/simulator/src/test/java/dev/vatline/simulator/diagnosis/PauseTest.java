@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A paused vat takes no turn, wherever it is and whoever leads it, and then takes them all in order. */
 class PauseTest {
@@ -163,7 +162,6 @@ class PauseTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a pause stops all of a service's turns", withExceptions = AssertionError.class)
     void aPausedServiceCanBeDescribedAndChanged() {
         world.createService("payouts", ServicePolicy.DEFAULT);
         pause(world, "payouts", true);

@@ -18,9 +18,9 @@ import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.random.StalledServices;
 import dev.vatline.values.References;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
@@ -249,6 +249,7 @@ class UnsettledLanesTest {
     private static final long LIFETIME_MILLIS = 30_000;
 
     private final World world = World.plan()
+            .wrapKernels(StalledServices::open)
             .nodesPerRegion(1)
             .replicas(1)
             .settings(new Settings(32_768, 100, 900, LIFETIME_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS))
@@ -310,14 +311,14 @@ class UnsettledLanesTest {
         gate.lacksHeap = envelope -> isLate.test(envelope.frame()) && held.add(envelope.position());
         client.await(pass.apply(hub));
         world.run(SECOND.multipliedBy(5));
-        pause(true);
+        stall(true);
         world.run(SECOND.multipliedBy(5));
         client.await(hub.book());
         gate.lacksHeap = _ -> false;
         held.forEach(position -> agenda.add(RunQueue.Kind.REQUEST, position));
         client.await(hubInKernel(0, "waker"));
         world.run(SECOND.multipliedBy(5));
-        pause(false);
+        stall(false);
         world.runUntil(() -> booked.size() == 2);
 
         assertThat(booked).containsExactly(0, 1);
@@ -335,7 +336,7 @@ class UnsettledLanesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestartedClientFollowsItsSavedCallsOnALaneThatHadNotSettled(boolean hasRenewed) {
-        pause(true);
+        stall(true);
         SimulatedClient process = named();
         Ledger first = process.client().service(NAME, Ledger.class, "ann");
         IntStream.range(0, MANY).forEach(number -> first.book(number, null));
@@ -350,7 +351,7 @@ class UnsettledLanesTest {
         Ledger again = last.service(NAME, Ledger.class, "ann");
         var _ = last.future(Promise.of(again)).thenAccept(lane -> lane.book(MANY, null));
         last.awaitSaved();
-        pause(false);
+        stall(false);
         world.runUntil(() -> booked.size() == MANY + 1);
 
         assertThat(booked).isSorted();
@@ -361,14 +362,14 @@ class UnsettledLanesTest {
     void aRestartedClientFollowsACallThatIsHeldUpOnALaneThatHadNotSettled() {
         Hub hub = client.await(client.create("hub", Hub.class, Blueprint.of(Branch.class)));
         SeparateLaneObjectsTest.holdCallsThatCarry(world, hub);
-        pause(true);
+        stall(true);
         SimulatedClient process = named();
         Client first = process.client();
         Hub witness = first.await(first.lookup("hub", Hub.class));
         var _ = first.service(NAME, Ledger.class, "ann").book(0, witness);
         first.awaitSaved();
         Client next = process.restart();
-        pause(false);
+        stall(false);
         var _ = next.await(next.service(NAME, Ledger.class, "ann")).book(1, null);
         world.run(SECOND.multipliedBy(5));
 
@@ -378,7 +379,7 @@ class UnsettledLanesTest {
     @Test
     void aRestartedClientsOtherLaneDoesNotWaitAndItsSessionCanExpireMeanwhile() {
         world.createService("other", ServicePolicy.DEFAULT);
-        pause(true);
+        stall(true);
         SimulatedClient process = named();
         var _ = process.client().service(NAME, Ledger.class, "ann").book(0, null);
         process.client().awaitSaved();
@@ -388,7 +389,7 @@ class UnsettledLanesTest {
         world.run(Duration.ofMillis(2 * LIFETIME_MILLIS));
 
         assertThatNoQuestionIsLeft();
-        pause(false);
+        stall(false);
         world.runUntil(() -> booked.size() == 1);
     }
 
@@ -403,8 +404,8 @@ class UnsettledLanesTest {
                 .doesNotContain(Space.LANE_QUESTIONS, Space.LAST_LANE_QUESTIONS);
     }
 
-    private void pause(boolean isPaused) {
-        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Pause(NAME, isPaused))))
+    private void stall(boolean isStalled) {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(StalledServices.stall(NAME, isStalled))))
                 .expect(AdminReply.Done.class);
     }
 }

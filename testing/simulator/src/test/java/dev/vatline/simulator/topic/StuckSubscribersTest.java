@@ -18,8 +18,11 @@ import dev.vatline.values.topic.Subscriber;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,10 +116,16 @@ class StuckSubscribersTest {
         say(1000, 1);
         say(1000, 1);
 
-        read(events -> takeUnless(events.size() > 300, events));
+        Set<UUID> ids = new HashSet<>();
+
+        read(events -> {
+            events.forEach(event -> ids.add(event.id()));
+            takeUnless(events.size() > 300, events);
+        });
 
         assertThat(taken).isEqualTo(LongStream.rangeClosed(1, 2000).boxed().toList());
         assertThat(refusals).isLessThan(20);
+        assertThat(ids).hasSize(2000);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.vatline.simulator.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.Shards;
 import dev.vatline.simulator.World;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsubscribingTest {
     /** Nodes find a way round a link that stays silent for much longer. */
@@ -52,6 +54,21 @@ class UnsubscribingTest {
 
         assertThat(leaving).containsExactly(1L);
         assertThat(staying).containsExactly(1L, 2L, 3L, 4L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a change waits for every kernel", withExceptions = AssertionError.class)
+    void subscribersCanChangeWhileAKernelIsDown() {
+        String leaving = nameInShard("leaving", 0);
+        var _ = subscribe(leaving);
+        world.leaderOf(1).crash();
+
+        var changes = List.of(
+                client.frontDesk().changeSubscriber(topic, nameInShard("coming", 0), true),
+                client.frontDesk().changeSubscriber(topic, leaving, false));
+        world.run(Duration.ofMinutes(1));
+
+        assertThat(changes).allMatch(Promise::isSettled);
     }
 
     private void say(Source source, int times) {
