@@ -33,6 +33,9 @@ to go on, so it is slowed as before. The review compares a queue with the whole 
 An inbox also made its callers wait from the moment that it was long, by a pace that was taken over a few milliseconds. After a brief stall, one call in 30 ms made 1,000 calls look like 30 s of work. An inbox now counts
 after a second, as a link does.
 
+On real processes, the latest timer of the desk with 300 requests a second was then 0.5 s late. In one run of `bench overload crowd agents --seconds 300` on four cores of a busy machine, the kernel kept 91% of its best rate of 4,668 a second.
+Its backlog was at most 7,656, it had its usual times 1.4 s after the end, and its neighbour's p50 and p99 were 10 and 50 ms. The earlier run's 88% is within the noise of that machine.
+
 **Cost.** A step that follows from a timer has a name more in its row. That and an object's line are forms of cluster version 7, so no timer is held before the raise, as in 0.6.0.
 
 **What is left.** An object's timeouts wait behind its own slowed loop. A loop is not slowed if each round makes a new object, and only that object's own timer or a call to it leads to the queue.

@@ -75,6 +75,17 @@ class SlowObjectsTest {
     }
 
     @Test
+    void aWaitHoldsOnlyTheTimersThatWereSetSinceItBegan() {
+        backpressure.noteArrival(ANN, 1, () -> 5_000);
+        send(ANN);
+
+        backpressure.slowTimers(SENDER, 700);
+
+        assertThat(backpressure.timerDelayMillis(SENDER, 699)).isZero();
+        assertThat(backpressure.timerDelayMillis(SENDER, 700)).isPositive();
+    }
+
+    @Test
     void aWordThatIsNotRenewedAfterACallHoldsNobody() {
         backpressure.objects.hear(new SlowObjects.Notice(ANN, 60_000), 1, nowMillis);
         send(ANN);
