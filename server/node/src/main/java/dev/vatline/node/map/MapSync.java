@@ -51,6 +51,7 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
     private static final long ALONE_AFTER_MILLIS = 60_000;
     private static final int CUT_OFF_AFTER_ROUNDS = 3;
     private static final long DISMISS_EVERY_MILLIS = 5_000;
+    private static final int DISMISSED_AT_ONCE = 16;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
@@ -534,24 +535,22 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         }
     }
 
-    /** A former keeper's old folder may name no node to ask, so the only keeper calls on the removed nodes in turn. */
+    /** A removed node's old or empty folder may name no node to ask, so the map's leader calls on the removed nodes in turn. */
     private void dismissNext() {
         if (listener.mapLeader() == null || loop.steadyMillis() < dismissAgainMillis) {
             return;
         }
         dismissAgainMillis = loop.steadyMillis() + DISMISS_EVERY_MILLIS;
-        register.testify(List.of()).ifPresent(word -> {
-            var taken = self.map().members().stream()
-                    .map(ClusterMap.Member::address)
-                    .collect(Collectors.toSet());
-            List<ClusterMap.Member> removed = self.map().nodes().stream()
-                    .filter(node -> node.standing() == ClusterMap.Standing.REMOVED && !taken.contains(node.address()))
-                    .toList();
-            if (!removed.isEmpty()) {
-                lastDismissed = (lastDismissed + 1) % removed.size();
-                channels.dismiss(removed.get(lastDismissed), word.asDismissal());
-            }
-        });
+        var taken =
+                self.map().members().stream().map(ClusterMap.Member::address).collect(Collectors.toSet());
+        List<ClusterMap.Member> removed = self.map().nodes().stream()
+                .filter(node -> node.standing() == ClusterMap.Standing.REMOVED && !taken.contains(node.address()))
+                .toList();
+        for (int i = 0; i < Math.min(DISMISSED_AT_ONCE, removed.size()); i++) {
+            lastDismissed = (lastDismissed + 1) % removed.size();
+            channels.dismiss(
+                    removed.get(lastDismissed), register.testify(List.of()).map(Testimony::asDismissal));
+        }
     }
 
     /** A loop that is held up must not make the whole node look dead, so the next check-in goes with the old report. */

@@ -2,11 +2,10 @@ package dev.vatline.node.peer;
 
 import dev.vatline.node.metadata.ClusterMetadata;
 import dev.vatline.platform.Connection;
-import java.util.Arrays;
 
 /**
- * Listens to a removed node that was dialled in case it runs on an old folder. That node is believed in nothing, and gets only
- * the metadata, as it would if it had dialled.
+ * Listens to a removed node that was dialled in case it runs on an old or empty folder. That node is believed in nothing.
+ * Whatever it answers, it gets only the metadata, as it would if it had dialled.
  */
 final class Dismissal implements Connection.Listener {
     private final String name;
@@ -25,11 +24,9 @@ final class Dismissal implements Connection.Listener {
 
     @Override
     public void received(Connection connection, byte[] packet) {
-        if (!hasTold && Arrays.equals(packet, new PeerMessage.Fetch(0).encode())) {
+        if (!hasTold) {
             hasTold = true;
             connection.send(new PeerMessage.CharterCopy(metadata.encode()).encode());
-        } else {
-            connection.close();
         }
     }
 
