@@ -61,6 +61,11 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "Restore a cluster whose replicas were spread as one whose replicas are not.")
     private boolean allowsRegion;
 
+    // Lets a cluster be restored on fewer machines. Off, since the new cluster then bears fewer faults. Turn it on if
+    // that is accepted. See journal/bugs/six-replicas-were-restored-as-three.md.
+    @Option(names = "--allow-fewer-replicas", description = "Restore a cluster with fewer replicas than it had.")
+    private boolean allowsFewerReplicas;
+
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
@@ -79,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private void restore(Restore restore) throws IOException {
         List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
-        RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion);
+        RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion, allowsFewerReplicas);
         nodes.forEach(node -> rules.check(node.name(), node.founding(), node.origin()));
         nodes.forEach(RestoreCommand::requireUnfounded);
         List<Integer> kernels = nodes.stream()

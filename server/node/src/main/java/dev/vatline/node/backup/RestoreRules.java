@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * says how its cluster began, so one that was kept knows nothing of what has been changed since.
  *
  * @param allowsRegion whether the operator has agreed to give up a spread placement
+ * @param allowsFewerReplicas whether the operator has agreed to fewer replicas
  */
-public record RestoreRules(Manifest manifest, boolean allowsRegion) {
+public record RestoreRules(Manifest manifest, boolean allowsRegion, boolean allowsFewerReplicas) {
     public static final String FIRST_STEP =
             "Run `vatline restore FOLDER --check` once, and put the line that it prints under [cluster] on every node";
 
@@ -21,6 +22,13 @@ public record RestoreRules(Manifest manifest, boolean allowsRegion) {
                 || origin.attempt() == Origin.NO_ATTEMPT
                 || !origin.equals(manifest.origin().inAttempt(origin.attempt()))) {
             throw new BackupException("the configuration of " + node + " is not for this backup. " + FIRST_STEP);
+        }
+        int replicas = manifest.metadata().layout().replicas();
+        if (!allowsFewerReplicas && founding.layout().replicas() < replicas) {
+            throw new BackupException(
+                    ("the backup is of a cluster with %1$d replicas, and the configuration of %2$s has %3$d."
+                                    + " Set replicas = %1$d on every node, or add --allow-fewer-replicas")
+                            .formatted(replicas, node, founding.layout().replicas()));
         }
         if (founding.layout().replicas() > 1
                 && manifest.metadata().map().hasZones()

@@ -47,14 +47,27 @@ class RestoreRulesTest {
     }
 
     @Test
+    void replicasAreGivenUpOnlyOnRequest() {
+        Manifest ofSix = new Manifest(5, Instant.EPOCH, metadata(6, Placement.SPREAD, "", null), List.of());
+        Origin from = ofSix.origin().inAttempt(7);
+        ClusterMetadata withThree = metadata(Placement.SPREAD, from);
+
+        assertThatThrownBy(() -> new RestoreRules(ofSix, false, false).check("n0", withThree, from))
+                .hasMessageContaining("Set replicas = 6");
+
+        new RestoreRules(ofSix, false, true).check("n0", withThree, from);
+        new RestoreRules(manifest, false, false).check("n0", metadata(6, Placement.SPREAD, "", origin), origin);
+    }
+
+    @Test
     void aBackupOfAClusterWithZonesNeedsZones() {
         RestoreRules rules = new RestoreRules(
-                new Manifest(5, Instant.EPOCH, metadata(Placement.SPREAD, "z", null), List.of()), false);
+                new Manifest(5, Instant.EPOCH, metadata(3, Placement.SPREAD, "z", null), List.of()), false, false);
 
         assertThatThrownBy(() -> rules.check("n0", metadata(Placement.SPREAD, origin), origin))
                 .hasMessageContaining("a cluster with zones");
 
-        rules.check("n0", metadata(Placement.SPREAD, "other", origin), origin);
+        rules.check("n0", metadata(3, Placement.SPREAD, "other", origin), origin);
     }
 
     @Test
@@ -97,18 +110,18 @@ class RestoreRulesTest {
     }
 
     private void check(Placement placement, Origin from, boolean allowsRegion) {
-        new RestoreRules(manifest, allowsRegion).check("n0", metadata(placement, from), from);
+        new RestoreRules(manifest, allowsRegion, false).check("n0", metadata(placement, from), from);
     }
 
     private static ClusterMetadata metadata(Placement placement, Origin from) {
-        return metadata(placement, "", from);
+        return metadata(3, placement, "", from);
     }
 
-    private static ClusterMetadata metadata(Placement placement, String zone, Origin from) {
+    private static ClusterMetadata metadata(int replicas, Placement placement, String zone, Origin from) {
         List<Founding.Founder> founders = IntStream.range(0, 9)
                 .mapToObj(i ->
                         new Founding.Founder("n" + i, List.of("a", "b", "c").get(i / 3), zone, new Address("n" + i, 1)))
                 .toList();
-        return Founding.withoutToken("test", new Layout(3, placement, 1), null, founders, from);
+        return Founding.withoutToken("test", new Layout(replicas, placement, 1), null, founders, from);
     }
 }
