@@ -4,6 +4,7 @@ import dev.vatline.cli.archive.ArchiveKeys;
 import dev.vatline.cli.archive.Stores;
 import dev.vatline.node.archive.ArchiveNames;
 import dev.vatline.node.archive.ArchiveStore;
+import dev.vatline.node.archive.CutChoice;
 import dev.vatline.node.archive.Encryption;
 import dev.vatline.node.archive.Unpacking;
 import dev.vatline.node.diagnosis.Words;
@@ -58,7 +59,7 @@ final class ArchivedCut {
         Instant wanted = parse(time);
         Encryption.Opener opener = ArchiveKeys.opener(key);
         ArchiveStore store = Stores.open(archive);
-        ArchiveNames.Cut cut = Unpacking.lastCut(store, wanted);
+        ArchiveNames.Cut cut = CutChoice.lastBy(store, opener, wanted);
         System.err.println("Unpacking the cut of " + cut.time() + " in " + folder
                 + (wanted.equals(Instant.MAX)
                         ? "."

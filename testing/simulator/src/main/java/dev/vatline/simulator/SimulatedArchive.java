@@ -7,6 +7,7 @@ import dev.vatline.node.archive.ArchiveNames;
 import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.archive.ArchiveStore;
 import dev.vatline.node.archive.Archiver;
+import dev.vatline.node.archive.CutChoice;
 import dev.vatline.node.archive.Unpacking;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
@@ -14,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,6 +89,10 @@ public final class SimulatedArchive implements ArchiveStore, Archiver.Listener {
 
     public List<Cut> cuts() {
         return ArchiveNames.cutsIn(this);
+    }
+
+    public Cut lastCut(Instant time) {
+        return CutChoice.lastBy(this, SimulatedArchive::open, time);
     }
 
     public Restore unpack(Cut cut, Path folder) {

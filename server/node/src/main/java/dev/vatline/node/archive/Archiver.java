@@ -207,7 +207,7 @@ public final class Archiver implements AutoCloseable {
                 ? ended
                 : Collections.max(List.of(ended, later.getLast().time().plusMillis(1)));
         var name = new ArchiveNames.Cut(time, copy.chain.name, base.chain, base.firstSegment);
-        Manifest manifest = Backup.describe(admin, waiter, id, time, metadata);
+        Manifest manifest = Backup.describe(admin, waiter, id, ended, metadata);
         copy.follow(metadata.map());
         copy.readThrough(id);
         Chain.End end = copy.chain.storeAll();
@@ -346,7 +346,7 @@ public final class Archiver implements AutoCloseable {
             Instant now = clock.now();
             abandoned.removeIf(chain -> ArchiveNames.beginningOf(chain).isBefore(now.minus(schedule.keep)));
             Set<String> open = log == null || full == null ? Set.of() : Set.of(log.chain.name, full.chain);
-            pruning = new Pruning(target.store, schedule.keep, now, open, abandoned);
+            pruning = new Pruning(target.store, schedule, now, open, abandoned);
         }
         if (pruning.isDone()) {
             pruning = null;

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 /**
  * What an archive says of one cut, beside its {@linkplain ArchiveNames.Cut name}.
  *
- * @param manifest lists no files
+ * @param manifest lists no files. Its time is the one that the clocks showed, which is before the name's if they had gone back.
  * @param fullCut the number of the cut at which its full copy was taken
  */
 record CutObject(Manifest manifest, long fullCut, Chain.End full, Chain.End log) {
@@ -17,7 +17,9 @@ record CutObject(Manifest manifest, long fullCut, Chain.End full, Chain.End log)
                 .finish();
     }
 
-    static CutObject read(String name, Decoder in) {
+    static CutObject fetch(ArchiveStore store, Encryption.Opener opener, ArchiveNames.Cut cut) {
+        String name = cut.name();
+        Decoder in = Encryption.open(opener, name, Encryption.fetch(store, name));
         return new CutObject(
                 Manifest.decode(Path.of(name), in.bytes()), in.number(), Chain.End.read(in), Chain.End.read(in));
     }

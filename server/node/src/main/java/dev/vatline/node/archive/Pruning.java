@@ -1,6 +1,5 @@
 package dev.vatline.node.archive;
 
-import dev.vatline.node.admin.ArchiveReport;
 import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.archive.ArchiveNames.Segment;
 import java.time.Duration;
@@ -23,8 +22,7 @@ final class Pruning {
     private static final int DELETED_AT_ONCE = 100;
 
     private final ArchiveStore store;
-    private final Duration keep;
-    private final Instant now;
+    private final Archiver.Schedule schedule;
     private final Set<String> open;
     private final Set<String> abandoned;
     private final Queue<String> unlisted =
@@ -35,16 +33,20 @@ final class Pruning {
     private final List<String> oldSegments = new ArrayList<>();
     private String after = "";
 
+    /** A chain with no cut is old if it began before this. */
+    private Instant horizon;
+
     /**
-     * A chain that has no cut may be another archiver's, and is left alone until it is older than {@code keep}.
+     * A chain that has no cut may be another archiver's, and is left alone until it is older than {@code keep} and than
+     * every cut that stays.
      *
      * @param open the chains that this archiver is writing
      * @param abandoned those that it has given up before any cut needed them
      */
-    Pruning(ArchiveStore store, Duration keep, Instant now, Set<String> open, Set<String> abandoned) {
+    Pruning(ArchiveStore store, Archiver.Schedule schedule, Instant now, Set<String> open, Set<String> abandoned) {
         this.store = store;
-        this.keep = keep;
-        this.now = now;
+        this.schedule = schedule;
+        horizon = now.minus(schedule.keep());
         this.open = open;
         this.abandoned = abandoned;
     }
@@ -91,20 +93,21 @@ final class Pruning {
     }
 
     /**
-     * The newest cuts that cover {@code keep} stay, and so always one. A gap counts only as the shortest that is reported. So it
-     * is later cuts that make a cut old, and neither an outage nor a leap of any clocks can.
+     * The newest cuts that cover {@code keep} stay, and so always one. A cut covers no more than the time between
+     * cuts that is scheduled. So it is later cuts that make a cut old, and neither an outage nor a leap of any clocks can.
      */
     private void chooseCuts() {
         int first = Math.max(0, cuts.size() - 1);
-        for (Duration covered = Duration.ZERO; first > 0 && covered.compareTo(keep) < 0; first--) {
+        for (Duration covered = Duration.ZERO; first > 0 && covered.compareTo(schedule.keep()) < 0; first--) {
             Duration between =
                     Duration.between(cuts.get(first - 1).time(), cuts.get(first).time());
-            covered = covered.plus(Collections.min(List.of(between, ArchiveReport.GAP)));
+            covered = covered.plus(Collections.min(List.of(between, schedule.cutEvery())));
         }
         cuts.subList(0, first).forEach(cut -> oldCuts.add(cut.name()));
         for (Cut cut : cuts.subList(first, cuts.size())) {
             firstNeeded.merge(cut.log(), cut.firstSegment(), Math::min);
             firstNeeded.put(cut.full(), 0L);
+            horizon = Collections.min(List.of(horizon, cut.time()));
         }
     }
 
@@ -114,7 +117,7 @@ final class Pruning {
             return segment.number() < firstNeeded.get(chain);
         }
         return !open.contains(chain)
-                && (abandoned.contains(chain) || ArchiveNames.beginningOf(chain).isBefore(now.minus(keep)));
+                && (abandoned.contains(chain) || ArchiveNames.beginningOf(chain).isBefore(horizon));
     }
 
     private static List<String> firstOf(List<String> names) {

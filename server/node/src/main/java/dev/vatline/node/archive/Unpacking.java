@@ -26,7 +26,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,26 +57,13 @@ public final class Unpacking {
         this.opener = opener;
         this.cut = cut;
         this.scratch = scratch;
-        object = CutObject.read(cut.name(), Encryption.open(opener, cut.name(), Encryption.fetch(store, cut.name())));
+        object = CutObject.fetch(store, opener, cut);
         String own = ArchiveNames.ownerFor(object.manifest().metadata());
         String owner = ArchiveNames.ownerOf(store).orElse(own);
         if (!owner.equals(own)) {
             throw new BackupException("%s is of another cluster, %s. The object `%s` says that this archive is of %s"
                     .formatted(cut.name(), Labels.printable(own), ArchiveNames.CLUSTER, Labels.printable(owner)));
         }
-    }
-
-    /** The last cut that has nothing from after a time. */
-    public static Cut lastCut(ArchiveStore store, Instant time) {
-        List<Cut> cuts = ArchiveNames.cutsIn(store);
-        if (cuts.isEmpty()) {
-            throw new BackupException(store + " has no cut: is it an archive, and has its first full copy finished?");
-        }
-        return cuts.reversed().stream()
-                .filter(cut -> !cut.time().isAfter(time))
-                .findFirst()
-                .orElseThrow(() -> new BackupException("%s has no cut by %s. Its first is of %s"
-                        .formatted(store, time, cuts.getFirst().time())));
     }
 
     /**

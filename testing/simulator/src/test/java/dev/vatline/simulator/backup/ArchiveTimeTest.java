@@ -1,6 +1,7 @@
 package dev.vatline.simulator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
@@ -8,7 +9,6 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.ArchiveReport;
 import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.archive.Archiver;
-import dev.vatline.node.archive.Unpacking;
 import dev.vatline.simulator.SimulatedArchive;
 import dev.vatline.simulator.World;
 import java.nio.file.Path;
@@ -90,6 +90,46 @@ class ArchiveTimeTest {
     }
 
     @Test
+    void aLeapOfAllTheClocksDeletesNoCutThoughLittleIsKept() {
+        var keepsAMinute = new Archiver.Schedule(SECOND, Duration.ofSeconds(10), Duration.ofMinutes(1), 16 << 10);
+        try (Archiver brief = archive.archiver(operator, keepsAMinute)) {
+            archive.follow(brief, Duration.ofSeconds(3));
+            List<Cut> before = archive.cuts();
+
+            archive.setClockError(MONTH);
+            world.nodes().forEach(node -> node.setClockError(MONTH));
+            archive.follow(brief, Duration.ofSeconds(30));
+
+            assertThat(archive.cuts()).containsAll(before);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-PT1H", "P30D"})
+    void aTimeWithinALeapOfAllTheClocksIsRefused(Duration leap) {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        Instant within = world.now().plusSeconds(25);
+        setClocks(leap);
+        setClocks(Duration.ZERO);
+
+        assertThatThrownBy(() -> archive.lastCut(within)).hasMessageContaining("is in doubt");
+        assertThat(archive.cuts()).allMatch(cut -> archive.lastCut(cut.time()).equals(cut));
+        assertThat(archive.lastCut(Instant.MAX)).isEqualTo(archive.cuts().getLast());
+    }
+
+    @Test
+    void timesOutsideALeapOfAllTheClocksSelectTheirCuts() {
+        archive.follow(archiver, Duration.ofSeconds(30));
+        Cut early = archive.cuts().get(1);
+        setClocks(Duration.ofSeconds(-15));
+        setClocks(Duration.ZERO);
+        Cut late = archive.cuts().getLast();
+
+        assertThat(archive.lastCut(early.time().plusMillis(100))).isEqualTo(early);
+        assertThat(archive.lastCut(late.time().plusMillis(100))).isEqualTo(late);
+    }
+
+    @Test
     void theLatestCutIsTheLastOneMadeThoughTheClocksWereSetBack() {
         setClocks(Duration.ofHours(1));
         archiver.close();
@@ -122,7 +162,7 @@ class ArchiveTimeTest {
 
         Instant printed = archive.unpack(last, folder).manifest().started();
 
-        assertThat(Unpacking.lastCut(archive, printed)).isEqualTo(last);
+        assertThat(archive.lastCut(printed)).isEqualTo(last);
     }
 
     /** Returns once the cluster has followed them, and the archive has been pruned by that time. */

@@ -16,7 +16,6 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.archive.Archiver;
-import dev.vatline.node.archive.Unpacking;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.backup.Restore;
@@ -75,14 +74,14 @@ class ArchiverTest {
         }
 
         for (int i = 0; i < times.size(); i++) {
-            Client restored = restore(Unpacking.lastCut(archive, times.get(i))).client("east");
+            Client restored = restore(archive.lastCut(times.get(i))).client("east");
             assertThat(restored.await(restored.lookup("ann", Account.class).balance()))
                     .isEqualTo(i + 1);
         }
         assertThat(archive.cuts())
                 .extracting(Cut::full)
                 .containsOnly(archive.cuts().getFirst().full());
-        assertThatThrownBy(() -> Unpacking.lastCut(archive, Instant.EPOCH)).hasMessageContaining("Its first is of");
+        assertThatThrownBy(() -> archive.lastCut(Instant.EPOCH)).hasMessageContaining("Its first is of");
     }
 
     @Test

@@ -1,0 +1,85 @@
+package dev.vatline.node.archive;
+
+import dev.vatline.node.archive.ArchiveNames.Cut;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.clock.ClusterTime;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Finds the cut of a time. When the clocks go back, cuts are named a millisecond apart until their time has come again. Nothing
+ * shows whether the clocks were wrong before that or after it, so a time that is in doubt is refused. It blocks.
+ */
+public final class CutChoice {
+    private final ArchiveStore store;
+    private final Encryption.Opener opener;
+    private final List<Cut> cuts;
+
+    private CutChoice(ArchiveStore store, Encryption.Opener opener) {
+        this.store = store;
+        this.opener = opener;
+        cuts = ArchiveNames.cutsIn(store);
+    }
+
+    /** The last cut that has nothing from after a time. A cut's own time and {@link Instant#MAX} are never in doubt. */
+    public static Cut lastBy(ArchiveStore store, Encryption.Opener opener, Instant time) {
+        return new CutChoice(store, opener).choose(time);
+    }
+
+    private Cut choose(Instant time) {
+        if (cuts.isEmpty()) {
+            throw new BackupException(store + " has no cut: is it an archive, and has its first full copy finished?");
+        }
+        int chosen = lastBy(time);
+        if (chosen < 0) {
+            throw new BackupException("%s has no cut by %s. Its first is of %s".formatted(store, time, timeOf(0)));
+        }
+        if (!time.equals(Instant.MAX) && !time.equals(timeOf(chosen))) {
+            requireNoDoubt(time, chosen);
+        }
+        return cuts.get(chosen);
+    }
+
+    /** Looks at each run of cuts that are a millisecond apart, and that the chosen cut is in or before. */
+    private void requireNoDoubt(Instant time, int chosen) {
+        for (int last = cuts.size() - 1; last >= chosen; last--) {
+            int before = last;
+            while (before > 0 && timeOf(before - 1).plusMillis(1).equals(timeOf(before))) {
+                before--;
+            }
+            if (before < last) {
+                Instant shown = Collections.min(List.of(shownAt(before + 1), shownAt(last)));
+                if (shown.plusMillis(ClusterTime.TOLERANCE_MILLIS).isBefore(timeOf(before))
+                        && chosen >= lastBy(shown)) {
+                    throw new BackupException(
+                            ("%s is in doubt, since the clocks went back from %s to %s. The cuts made after"
+                                            + " that are named %s to %s, a millisecond apart. If the clocks were right before, try the cut of %s."
+                                            + " If they were ahead, try those cuts. Give `latest` or the exact time of a cut, and"
+                                            + " check it with `export`")
+                                    .formatted(
+                                            time,
+                                            timeOf(before),
+                                            shown,
+                                            timeOf(before + 1),
+                                            timeOf(last),
+                                            timeOf(Math.min(chosen, before))));
+                }
+            }
+            last = before;
+        }
+    }
+
+    /** Its index, or -1. */
+    private int lastBy(Instant time) {
+        return (int) cuts.stream().filter(cut -> !cut.time().isAfter(time)).count() - 1;
+    }
+
+    private Instant timeOf(int cut) {
+        return cuts.get(cut).time();
+    }
+
+    private Instant shownAt(int cut) {
+        return CutObject.fetch(store, opener, cuts.get(cut)).manifest().started();
+    }
+}
