@@ -14,7 +14,6 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | `abandon` | Seams, undone calls, connections, redirects and the names whose counts need repair are in the command's heap. |
 | Nodes | In one whole audit on an overloaded machine, a node of the setting `regions` ended with no fault, no line in its log and no crash report. |
 | Sessions | In one run with keys and `abandon`, a vat had one object too many at rest. In one with cuts, an operator's client ended for no known cause. |
-| `cycles` | Just after `abandon` it can be refused with "another backup is under way", as in `sim --abandon --moves` with seed 50. The survey does not wait for its cut to end. |
 | Workers | A request that is already numbered when the lead passes to a node with a smaller heap may end its client. An uplink so full that a handshake takes 0.75 s may silence a worker. |
 
 ## Misleading messages

@@ -143,7 +143,7 @@ public final class Salvage {
             } catch (SurveyReader.InTransit _) {
                 tools.pause(PAUSE.multipliedBy(pauses));
             } catch (BackupException e) {
-                // That may be its own last survey, since nothing waits for a kernel to hear that one has ended.
+                // That may be its own last survey, if a kernel was slow to hear that it had ended.
                 if (!String.valueOf(e.getMessage()).endsWith(Capture.BUSY)) {
                     throw e;
                 }

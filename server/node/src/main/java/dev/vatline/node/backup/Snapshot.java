@@ -117,7 +117,7 @@ public final class Snapshot {
                 return copy(sources, claim, waiter, reader);
             }
         } finally {
-            sources.forEach(Source::end);
+            Source.endAll(sources, lines, waiter);
             waiter.await(lines.close());
         }
     }

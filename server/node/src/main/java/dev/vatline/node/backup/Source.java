@@ -36,6 +36,7 @@ final class Source {
 
     private long rowsRead;
     private volatile boolean hasEnded;
+    private CompletableFuture<Void> endHeard = CompletableFuture.completedFuture(null);
 
     /** @param holders the leader comes first. A cut whose rows are not read needs no other. */
     Source(AdminLines lines, long backup, int kernel, List<ClusterMap.Member> holders) {
@@ -60,7 +61,7 @@ final class Source {
     /** Any thread may call this. */
     void keep() {
         if (!hasEnded) {
-            tell(Step.KEEP);
+            var _ = tell(Step.KEEP);
         }
     }
 
@@ -102,14 +103,23 @@ final class Source {
     void end() {
         if (!hasEnded) {
             hasEnded = true;
-            tell(Step.END);
+            endHeard = tell(Step.END);
         }
     }
 
-    private void tell(Step step) {
-        for (ClusterMap.Member holder : everyone) {
-            var _ = lines.ask(holder.address(), request(step));
-        }
+    /** Ends them all, and waits a moment for the replicas to hear of it, since they refuse the next cut until then. */
+    static void endAll(List<Source> sources, AdminLines lines, Waiter waiter) {
+        sources.forEach(Source::end);
+        var heard = CompletableFuture.allOf(
+                sources.stream().map(source -> source.endHeard).toArray(CompletableFuture<?>[]::new));
+        var _ = waiter.await(heard.<AdminReply>thenApply(_ -> new AdminReply.Done())
+                .applyToEither(lines.pause(PAUSE_NANOS), reply -> reply));
+    }
+
+    private CompletableFuture<Void> tell(Step step) {
+        return CompletableFuture.allOf(everyone.stream()
+                .map(holder -> lines.ask(holder.address(), request(step)))
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     static <T extends AdminReply> T expect(String subject, AdminReply reply, Class<T> expected) {
