@@ -13,6 +13,9 @@
 | Have the node ask for the hold at its tick | Tried. The simulator's small logs were trimmed within that second. |
 | **Ask before the first trim, whether the node knows of an archive** | Chosen. The hold has the usual limits, and ends when the archiver comes. It also covers a replica that restarts. |
 
-A new node knows of the archive only once it is told. So the archiver now looks at the map every two seconds, and tells new nodes at once. A kernel can still outrun it if all of its replicas are on nodes that have not been told.
+A new node knows of the archive only once it is told. So the archiver now looks at the map every two seconds, and tells new nodes at once.
 
-**Test.** `ArchiverChangesTest.aNewKernelThatIsBusyBeforeTheArchiverLooksLeavesNoGap`.
+**Later.** A kernel still outran it if all of its replicas were on nodes that had not been told, as in a new region. A node now assumes an archive for five minutes after it is added.
+So a cluster with no archive keeps up to 128 MiB more for each replica on such a node, for ten minutes at most, unless its disk is nearly full. Putting the archive in the map would have cost nothing, but needs a new form of the map.
+
+**Tests.** `ArchiverChangesTest.aNewKernelThatIsBusyBeforeTheArchiverLooksLeavesNoGap` and `aBusyKernelOnNodesThatTheArchiverHasNotMetLeavesNoGap`.

@@ -502,7 +502,7 @@ public final class Node implements Acceptor {
 
         @Override
         public boolean expectsArchiver() {
-            return archived.isPresent() && !load.disk().isNearlyFull();
+            return archived.mayBePresent() && !load.disk().isNearlyFull();
         }
 
         @Override
@@ -515,6 +515,11 @@ public final class Node implements Acceptor {
         @Override
         public void metadataChanged() {
             shards.tell(NodeLoop::metadataChanged);
+        }
+
+        @Override
+        public void joined() {
+            archived.noteJoining();
         }
 
         @Override

@@ -89,7 +89,7 @@ final class NodeLoop implements PeerRouter.Listener {
         /** Runs {@code then} on the first loop, whatever the answer. */
         void amend(MetadataChange amendment, Runnable then);
 
-        /** Whether the cluster has an archive, and the disk has room to keep logs for it. On any loop. */
+        /** Whether the cluster may have an archive, and the disk has room to keep logs for it. On any loop. */
         boolean expectsArchiver();
 
         boolean mayFound(ClusterMetadata metadata, int group);

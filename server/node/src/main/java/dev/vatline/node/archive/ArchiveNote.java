@@ -13,9 +13,11 @@ import java.util.function.LongSupplier;
 
 /** What an archiver last told this node. It is saved, so that a gap still shows after a restart. It belongs to one loop. */
 public final class ArchiveNote {
+    private final Loop loop;
     private final LongSupplier nowMillis;
     private final SavedFile file;
     private volatile Optional<Long> cutMillis;
+    private volatile boolean isNewcomer;
 
     /**
      * Blocks.
@@ -23,6 +25,7 @@ public final class ArchiveNote {
      * @param nowMillis the cluster's time
      */
     public ArchiveNote(Loop loop, Storage storage, LongSupplier nowMillis) {
+        this.loop = loop;
         this.nowMillis = nowMillis;
         file = new SavedFile(loop, storage, "archived");
         cutMillis = Optional.ofNullable(file.load())
@@ -42,9 +45,15 @@ public final class ArchiveNote {
         reply.accept(new AdminReply.Done());
     }
 
-    /** Whether the cluster has an archive. Any loop may ask. */
-    public boolean isPresent() {
-        return cutMillis.isPresent();
+    /** This node has just been added. An archiver that has yet to hear of it may want its logs. */
+    public void noteJoining() {
+        isNewcomer = true;
+        loop.schedule(ArchiveReport.GAP.toNanos(), () -> isNewcomer = false);
+    }
+
+    /** Whether the cluster has an archive, or this node is too new to know. Any loop may ask. */
+    public boolean mayBePresent() {
+        return isNewcomer || cutMillis.isPresent();
     }
 
     /** A cut that a wrong clock has put in the future counts as none, or it would hide a gap until then. */

@@ -61,6 +61,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         /** The metadata has changed, or what may be founded from it. */
         void metadataChanged();
 
+        /** This node has got its number. */
+        void joined();
+
         /** A group has files here. If the metadata places it elsewhere, they may be deleted. */
         void discard(int group);
 
@@ -674,6 +677,9 @@ public final class MapSync implements MapLeader.Outlet, PeerHandshake.Listener {
         self.setKnowsTokens(true);
         LOG.info("Now at version {} of the cluster's map", metadata.version());
         save();
+        if (!wasMember && self.id() != ClusterMap.NOBODY) {
+            listener.joined();
+        }
         listener.metadataChanged();
         if (self.wasRemoved()) {
             whenRemoved.run();

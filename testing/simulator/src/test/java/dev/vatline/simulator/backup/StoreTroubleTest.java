@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An archiver whose store loses objects, fails, hangs or is slow. */
 @Tag("long")
@@ -79,6 +80,16 @@ class StoreTroubleTest {
         archive.follow(archiver, SECOND);
         assertThat(archive.unpack(archive.cuts().getLast(), folder).allKernels())
                 .hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aFullCopyGoesOnAfterTheStoreHasFailedForMinutes() {
+        onceAt("put full/", () -> failFor(Duration.ofMinutes(3)));
+
+        archive.follow(archiver, SECOND);
+
+        assertThat(archive.failures).noneMatch(failure -> failure.startsWith("no full copy"));
     }
 
     @Test
