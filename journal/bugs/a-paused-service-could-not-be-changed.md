@@ -7,19 +7,15 @@ once the pause had lasted 100 s, so its caller was told `ServiceGaveUp` for a pa
 
 **Cause.** A service is a vat, and a pause stopped all its turns. The node's worker could not report, and gave up after a minute or two.
 
-**Fix.** The kernel no longer pauses a service's vat, which runs no program. The service itself hands out no call while its name is paused, as in a restored cluster that holds its posts.
-While it has calls it ticks four times a second, and so notices the resume. Its backlog's limit does not apply meanwhile, or a pause would turn waiting calls into refusals. No saved form changed.
+**Fix.** The host refuses a request to describe or change a service whose name is paused, with `ServicePaused`. `vatline services` lists it as paused, at once, and exits with 0. No saved form changed.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
-| Have both commands say at once that the service is paused | It would have to be resumed with its old address. |
+| **Both commands say at once that the service is paused** | Chosen. The promise that a paused vat takes no turn holds for services too. |
+| A pause stops only a service's attempts, and its vat goes on taking turns | Built as 49ba83a8e, and undone. It cured all three symptoms. But it broke that promise: callers were no longer slowed, calls filled the service's quota, deadlines expired during the pause, and new calls were refused after the resume. Three tests needed another way to hold a service's mail. |
 | Queue the change, and answer at once | Workers' requests wait ahead of it, so the first posts after the resume would go to the old address. |
-| Let the node's worker wait for as long as the pause lasts | The answer would be in one process's memory for all that time. |
+| The node's worker waits for as long as the pause lasts | Not built. It would keep a post's answer, but only in one process's memory. |
 
-**Cost.** A paused service's callers are no longer slowed by it, and its calls count toward its quota. After the resume, new calls are refused until the backlog is below its limit.
-A call whose deadline passes during the pause now fails at that time, and no longer at the resume. A node of 0.6.0 that leads the service still stops all its turns.
+**Left.** A paused service must be resumed with its old address before it can be changed. A pause of over a minute still drops the answer to a post that was under way.
 
-**Changed tests.** `UnsettledLanesTest`, `LanesFromBeforeTheRaiseTest` and the random runs' `LaneAskingTraffic` paused a service to keep its mail waiting. They now do that with the simulator's `StalledServices`,
-and their assertions are the same, but for the words of one notice. `EventsIT` expects a poll of a paused subscriber to get no events, where it got a `Timeout`.
-
-**Test.** `PausedServicesTest`, and `PauseTest.aPausedServiceCanBeDescribedAndChanged`
+**Test.** `PauseTest.requestsToDescribeOrChangeAPausedService*`. `aPausedServiceCanBeChanged` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Fix.** A poll fails with `Timeout` ten seconds after its `wait`. That also covers a subscriber whose kernel has no leader.
 
-Since then, [a pause stops only a service's attempts](a-paused-service-could-not-be-changed.md), so such a poll just gets no events.
+**Left.** [Commands for a paused service](a-paused-service-could-not-be-changed.md) have their own page.
 
-**Test.** `EventsIT.twoHoldersApproveAndOnlyAnAuditorReadsTheStory`
+**Test.** `EventsIT.twoHoldersApproveAndOnlyAnAuditorReadsTheStory`.
 
 Found by: two independent tests.

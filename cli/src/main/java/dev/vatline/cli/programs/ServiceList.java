@@ -10,25 +10,34 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 
 /**
  * The services, as far as their kernels answer.
  *
- * @param silentServices the names of those that did not describe themselves
+ * @param pausedServices the names of those that are paused, and so cannot describe themselves
+ * @param silentServices the names of the others that did not describe themselves
  * @param silentKernels how many kernels did not say which names they keep
  */
-record ServiceList(List<ServiceInfo> services, List<String> silentServices, int silentKernels) {
+record ServiceList(
+        List<ServiceInfo> services, List<String> pausedServices, List<String> silentServices, int silentKernels) {
     /** @param patience how long to wait for any kernel but the client's own */
     static ServiceList ask(Client client, Duration timeout, Duration patience) {
         List<Promise<List<String>>> parts = askForNames(client, timeout);
-        List<List<String>> answered = answers(client, parts, patience);
+        List<List<String>> answered = answers(client, parts, patience, _ -> {});
         Set<String> names = new TreeSet<>();
         answered.forEach(names::addAll);
 
+        List<String> asked = List.copyOf(names);
+        List<String> paused = new ArrayList<>();
         List<ServiceInfo> services = answers(
-                client, names.stream().map(client.frontDesk()::describeService).toList(), patience);
+                client,
+                asked.stream().map(client.frontDesk()::describeService).toList(),
+                patience,
+                place -> paused.add(asked.get(place)));
+        paused.forEach(names::remove);
         services.forEach(service -> names.remove(service.name()));
-        return new ServiceList(services, List.copyOf(names), parts.size() - answered.size());
+        return new ServiceList(services, paused, List.copyOf(names), parts.size() - answered.size());
     }
 
     boolean lacksAny() {
@@ -48,17 +57,18 @@ record ServiceList(List<ServiceInfo> services, List<String> silentServices, int 
     }
 
     /** All were asked together, so once one has had its time, the rest have too. */
-    private static <T> List<T> answers(Client client, List<Promise<T>> asked, Duration patience) {
+    private static <T> List<T> answers(Client client, List<Promise<T>> asked, Duration patience, IntConsumer paused) {
         List<T> answers = new ArrayList<>();
         Duration left = patience;
-        for (Promise<T> each : asked) {
+        for (int place = 0; place < asked.size(); place++) {
             try {
-                answers.add(client.await(each, left));
+                answers.add(client.await(asked.get(place), left));
             } catch (Failure failure) {
-                if (!failure.type().equals("Timeout")) {
-                    throw failure;
+                switch (failure.type()) {
+                    case "Timeout" -> left = Duration.ofMillis(1);
+                    case "ServicePaused" -> paused.accept(place);
+                    default -> throw failure;
                 }
-                left = Duration.ofMillis(1);
             }
         }
         return answers;

@@ -33,6 +33,7 @@ public final class ServicesCommand extends Connected {
                         it.waiting() == 0 ? null : Words.time(it.oldestMillis()),
                         it.policy().describe(),
                         it.trouble().isEmpty() ? null : it.trouble()));
+        list.pausedServices().forEach(name -> table.add(name, null, null, null, null, "it is paused"));
         list.silentServices().forEach(name -> table.add(name, null, null, null, null, "it does not answer"));
         String text = table.toString().stripTrailing();
         if (list.silentKernels() > 0) {
@@ -42,6 +43,8 @@ public final class ServicesCommand extends Connected {
         if (list.lacksAny()) {
             print(list, text);
             failInTheEnd();
+        } else if (!list.pausedServices().isEmpty()) {
+            print(list, text);
         } else {
             print(Map.of("services", list.services()), list.services().isEmpty() ? "There is no service." : text);
         }

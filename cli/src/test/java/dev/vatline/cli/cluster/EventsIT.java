@@ -181,7 +181,7 @@ class EventsIT extends OnThreeNodes {
                             "/subscribers/resting",
                             "{\"wait\": 0}",
                             cluster.operatorOptions().token()))
-                    .contains("\"events\":[]");
+                    .contains("may be paused");
         }
         assertThat(launcher.succeed("retention --days 400").output()).contains("400 days");
         assertThat(launcher.succeed("callers admin ann").output()).contains("admin, ann");

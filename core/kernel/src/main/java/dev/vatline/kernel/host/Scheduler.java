@@ -70,7 +70,7 @@ public record Scheduler(
             return Wait.MOVE;
         }
         meters.start(vat);
-        if (vat.isEnding || (turns.pausedVats.canStop(vat) && turns.isPaused(vat))) {
+        if (vat.isEnding || turns.isPaused(vat)) {
             // A turn that was held through a pause would take effect with a time from before it.
             heldTurns.remove(vat.id);
             return vat.isEnding ? Wait.NONE : Wait.PAUSED;

@@ -106,11 +106,6 @@ public interface Surroundings {
         return false;
     }
 
-    /** Whether a vat keeps to its pause by itself, and so goes on taking turns. */
-    default boolean pausesItself(String vat, String program) {
-        return false;
-    }
-
     /** The names and prefixes that are paused. {@link #isPaused} changes only with these. */
     default List<String> pauses() {
         return List.of();

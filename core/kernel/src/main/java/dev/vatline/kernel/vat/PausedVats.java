@@ -32,11 +32,6 @@ public final class PausedVats {
         this.timeWaits = timeWaits;
     }
 
-    /** Whether a pause of this vat stops its turns. */
-    public boolean canStop(Vat vat) {
-        return !surroundings.pausesItself(vat.name, vat.program);
-    }
-
     /** The pause that stops this vat may come and go between two looks, so the vat is reviewed once in any case. */
     public void add(long vat) {
         if (waiting.add(vat)) {

@@ -146,12 +146,6 @@ public final class KernelPrograms implements Programs, Surroundings {
         return topology.isPaused(vat);
     }
 
-    /** A paused service starts no attempt, and still answers operators and workers. */
-    @Override
-    public boolean pausesItself(String vat, String program) {
-        return ServiceProgram.isNamed(program);
-    }
-
     @Override
     public List<String> pauses() {
         return topology.pauses();

@@ -97,13 +97,21 @@ record Reception(
     public Promise<Void> configureService(String name, ServicePolicy policy) {
         require(Role.ADMINISTER, "change services");
         return audited(
-                "service set", name, policy.describe(), findService(name).configure(policy), HostSteps::auditEnd);
+                "service set", name, policy.describe(), findUnpaused(name).configure(policy), HostSteps::auditEnd);
     }
 
     @Override
     public Promise<ServiceInfo> describeService(String name) {
         require(Role.OBSERVE, "list services");
-        return findService(name).describe();
+        return findUnpaused(name).describe();
+    }
+
+    /** A paused service takes no turn, so an operator's request would wait unanswered until the resume. */
+    private Service findUnpaused(String name) {
+        if (hosts.topology().isPaused(name)) {
+            throw new Refusals.ServicePaused(name);
+        }
+        return findService(name);
     }
 
     @Override

@@ -50,6 +50,12 @@ final class Refusals {
         }
     }
 
+    static final class ServicePaused extends Refusal {
+        ServicePaused(String name) {
+            super(name + " is paused, so it cannot be described or changed: `vatline pause` lists what to resume");
+        }
+    }
+
     static final class NoLongerAllowed extends Refusal {
         NoLongerAllowed(String vat) {
             super("this token may not look up " + vat

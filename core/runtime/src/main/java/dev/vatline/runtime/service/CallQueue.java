@@ -168,11 +168,11 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 waitingCalls,
                 runningCalls,
                 oldest.map(head -> millis() - head.sinceMillis()).orElse(0L),
-                isPaused() ? "it is paused" : oldest.map(this::troubleOf).orElse("")));
+                oldest.map(this::troubleOf).orElse("")));
     }
 
     private String troubleOf(Head oldest) {
-        if (holdsPosts()) {
+        if (isHeld()) {
             return "its node has hold_posts = true, as after a trial restore";
         }
         // A node posts a call again as soon as it is ready.
@@ -316,9 +316,8 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         breaking.remove(source);
     }
 
-    /** A pause makes calls wait, and must not have them refused. */
     private boolean isFull() {
-        return waitingBytes >= policy.backlogBytes() && !isPaused();
+        return waitingBytes >= policy.backlogBytes();
     }
 
     @Override
@@ -414,7 +413,6 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
                 tickAfter(TICK_MILLIS);
             }
         }
-        watchForResume();
         if (onlyReads ? !readyBatches(Math.min(1, freePlaces())).isEmpty() : hasWork()) {
             wakeWorkers();
             return Promise.of(new Batch(policy, jobs, Optional.empty()));
@@ -474,7 +472,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void tick() {
-        if (!holdsPosts()) {
+        if (!isHeld()) {
             countSilence();
         }
         if (unreviewed > 0) {
@@ -493,7 +491,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             tickAfter(TICK_MILLIS);
         } else if (waitingCalls == 0) {
             silentTicks.clear();
-        } else if (unreviewed > 0 || policy.endpoint().isPresent() || isPaused()) {
+        } else if (unreviewed > 0 || policy.endpoint().isPresent()) {
             tickAfter(TICK_MILLIS);
         } else {
             long untilOverdue = policy.giveUpAfter()
@@ -804,27 +802,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         if (freePlaces() > 0) {
             wakeWorkers();
         }
-        watchForResume();
     }
 
-    /** Nothing tells a service that its pause has ended, so the next tick wakes its workers. */
-    private void watchForResume() {
-        if (!ticksQuickly && nextTick != null && isPaused()) {
-            tickAfter(TICK_MILLIS);
-        }
-    }
-
-    /** While it is held, no attempt starts, and the policy gives up no call for the time that passes. */
+    /** While it is held, no attempt starts, and neither a call nor a worker is given up for the time that passes. */
     private boolean isHeld() {
-        return holdsPosts() || isPaused();
-    }
-
-    private boolean isPaused() {
-        return ServiceProgram.cluster().isPaused(vatName());
-    }
-
-    /** No node posts meanwhile, so none is taken for silent. */
-    private boolean holdsPosts() {
         return policy.endpoint().isPresent() && ServiceProgram.holdsPosts();
     }
 

@@ -129,7 +129,7 @@ public final class TopicPoll {
                 .complete(CallAnswer.show(new Failure(
                         Failure.Certainty.UNKNOWN,
                         "Timeout",
-                        "the subscriber does not answer: send the same request again",
+                        "the subscriber does not answer, and may be paused: send the same request again",
                         "gateway")));
     }
 

@@ -52,7 +52,7 @@ public record UpgradeProgress(AdminReply.Reports reports) {
         int next = reports.clusterVersion() + 1;
         if (isMigrating()) {
             return Optional.of(("kernels are bringing their rows to version %d while they serve."
-                            + " That cannot end while a service has a parked turn")
+                            + " That cannot end while a service is paused, or has a parked turn")
                     .formatted(reports.clusterVersion()));
         }
         if (reports.nodes().stream().allMatch(node -> node.versions().newest() < next)) {

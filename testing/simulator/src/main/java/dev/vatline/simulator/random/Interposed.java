@@ -11,11 +11,7 @@ final class Interposed {
     private Interposed() {}
 
     static <T> T around(Class<T> type, T target, String methodName, UnaryOperator<Object[]> change) {
-        return around(type, target, List.of(methodName), change);
-    }
-
-    static <T> T around(Class<T> type, T target, List<String> methodNames, UnaryOperator<Object[]> change) {
-        return interpose(type, target, methodNames, change, _ -> {});
+        return interpose(type, target, List.of(methodName), change, _ -> {});
     }
 
     static <T> T after(Class<T> type, T target, String methodName, Consumer<Object> see) {

@@ -9,6 +9,7 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.LaneAsker.Way;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 
 /**
  * Two vats and a named client call results of {@code service} that they neither await nor keep, and renew the lane now and then. The
- * service fills, moves and is stalled, the vats move, and the client restarts. It needs cluster version 7.
+ * service fills, moves and is paused, the vats move, and the client restarts. It needs cluster version 7.
  */
 final class LaneAskingTraffic {
     private static final List<String> VATS = List.of("asker-0", "asker-1");
@@ -148,7 +149,7 @@ final class LaneAskingTraffic {
 
     private void pause(boolean isPaused, Runnable then) {
         var _ = world.operator("east")
-                .ask(new AdminRequest.Amend(StalledServices.stall(SERVICE, isPaused)))
+                .ask(new AdminRequest.Amend(new MetadataChange.Pause(SERVICE, isPaused)))
                 .whenComplete((reply, _) -> world.after(
                         Duration.ofMillis(100), reply instanceof AdminReply.Done ? then : () -> pause(isPaused, then)));
     }

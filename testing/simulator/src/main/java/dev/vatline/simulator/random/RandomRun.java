@@ -271,9 +271,7 @@ public final class RandomRun {
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     BusyKernel busy = new BusyKernel(id, bursts, trueMillis);
                     Programs counted = setting.isTimed() ? busy.counting(programs) : programs;
-                    Programs stalling =
-                            setting.chores().contains(Chore.BREAK_LANES) ? StalledServices.around(counted) : counted;
-                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), stalling, settings, trueTime);
+                    Kernel kernel = recorder.open(id, new DigestedRows(id, rows), counted, settings, trueTime);
                     if (setting.isTimed()) {
                         kernel = told(
                                 witness.hearingClients(busy.around(kernel)),

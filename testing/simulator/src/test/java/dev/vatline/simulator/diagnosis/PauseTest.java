@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Versions;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A paused vat takes no turn, wherever it is and whoever leads it, and then takes them all in order. */
 class PauseTest {
@@ -162,7 +164,7 @@ class PauseTest {
     }
 
     @Test
-    void aPausedServiceCanBeDescribedAndChanged() {
+    void requestsToDescribeOrChangeAPausedServiceAreRefusedUntilTheResume() {
         world.createService("payouts", ServicePolicy.DEFAULT);
         pause(world, "payouts", true);
 
@@ -170,7 +172,25 @@ class PauseTest {
         var described = client.future(client.frontDesk().describeService("payouts"));
         world.run(Duration.ofSeconds(10));
 
-        assertThat(List.of(changed, described)).allMatch(CompletableFuture::isDone);
+        assertThat(List.of(changed, described))
+                .allMatch(CompletableFuture::isCompletedExceptionally)
+                .map(request -> ((Failure) request.exceptionNow()).type())
+                .containsOnly("ServicePaused");
+        pause(world, "payouts", false);
+        assertThat(client.await(client.frontDesk().describeService("payouts")).policy())
+                .isEqualTo(ServicePolicy.DEFAULT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a pause stops all of a service's turns", withExceptions = AssertionError.class)
+    void aPausedServiceCanBeChanged() {
+        world.createService("payouts", ServicePolicy.DEFAULT);
+        pause(world, "payouts", true);
+
+        var changed = client.future(client.frontDesk().configureService("payouts", ServicePolicy.DEFAULT));
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(changed).isCompleted();
     }
 
     @Test

@@ -25,7 +25,6 @@ import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.network.Host;
-import dev.vatline.simulator.random.StalledServices;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
 import dev.vatline.values.directory.Move;
@@ -110,12 +109,11 @@ class LanesFromBeforeTheRaiseTest {
     }
 
     private static final String NAME = "bank";
-    private static final String STALLED = "zoo";
+    private static final String PAUSED = "zoo";
     private static final Duration A_WHILE = Duration.ofSeconds(5);
 
     /** Kernel 0 is in the east, 1 in the west and 2 in the south. */
     private World world = World.plan()
-            .wrapKernels(StalledServices::open)
             .nodesPerRegion(1)
             .replicas(1)
             .clusterVersion(Versions.V5)
@@ -230,7 +228,6 @@ class LanesFromBeforeTheRaiseTest {
     @Test
     void theRaiseEndsAfterTheLossOfTheFirstShard() {
         world = World.plan()
-                .wrapKernels(StalledServices::open)
                 .regions("south", "east", "west")
                 .clusterVersion(Versions.V5)
                 .start();
@@ -362,10 +359,10 @@ class LanesFromBeforeTheRaiseTest {
         client.await(till.keep(lanes));
         holdCallsThatCarry(till);
         var _ = till.payOn(held, true);
-        beginRaiseBesideAStalledService();
+        beginRaiseBesideAPausedService();
 
         client.await(till.keep(lanes));
-        amend(StalledServices.stall(STALLED, false));
+        amend(new MetadataChange.Pause(PAUSED, false));
         awaitRaise();
         var _ = till.payOn(1 - held, false);
 
@@ -373,12 +370,12 @@ class LanesFromBeforeTheRaiseTest {
     }
 
     @Test
-    void statusSaysThatAStalledServiceHoldsUpTheRaise() {
-        beginRaiseBesideAStalledService();
+    void statusSaysThatAPausedServiceHoldsUpTheRaise() {
+        beginRaiseBesideAPausedService();
 
         assertThat(progress().isMigrated()).isFalse();
-        assertThat(progress().notice().orElseThrow()).contains("while a service");
-        amend(StalledServices.stall(STALLED, false));
+        assertThat(progress().notice().orElseThrow()).contains("paused");
+        amend(new MetadataChange.Pause(PAUSED, false));
         awaitRaise();
     }
 
@@ -388,7 +385,7 @@ class LanesFromBeforeTheRaiseTest {
         startService("east");
         Till till = till("till", 1);
         List<Bank> lanes = lookUp(2);
-        beginRaiseBesideAStalledService();
+        beginRaiseBesideAPausedService();
         int added = addKernel();
         if (isMovedThere) {
             client.await(till.keep(lanes));
@@ -397,7 +394,7 @@ class LanesFromBeforeTheRaiseTest {
             till = till("newcomer", added);
             client.await(till.keep(lanes));
         }
-        amend(StalledServices.stall(STALLED, false));
+        amend(new MetadataChange.Pause(PAUSED, false));
         awaitRaise();
 
         holdCallsThatCarry(till);
@@ -428,19 +425,15 @@ class LanesFromBeforeTheRaiseTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void theRaiseEndsThoughAKernelIsRetiredMeanwhile(int retired) {
-        world = World.plan()
-                .wrapKernels(StalledServices::open)
-                .regions("east")
-                .clusterVersion(Versions.V5)
-                .start();
+        world = World.plan().regions("east").clusterVersion(Versions.V5).start();
         client = world.client("east");
         startService("east");
         client.await(till("till", 1).keep(lookUp(2)));
-        beginRaiseBesideAStalledService();
+        beginRaiseBesideAPausedService();
         client.close();
         amend(new MetadataChange.Retire(List.of(retired), ""));
         world.run(A_WHILE);
-        amend(StalledServices.stall(STALLED, false));
+        amend(new MetadataChange.Pause(PAUSED, false));
         world.run(Duration.ofMinutes(1));
 
         assertThat(progress().isMigrated()).isTrue();
@@ -529,10 +522,10 @@ class LanesFromBeforeTheRaiseTest {
     }
 
     /** The other services have been told of, and no kernel has swept. */
-    private void beginRaiseBesideAStalledService() {
-        client.await(client.frontDesk().createService(STALLED, ServicePolicy.DEFAULT, Optional.of("east")));
+    private void beginRaiseBesideAPausedService() {
+        client.await(client.frontDesk().createService(PAUSED, ServicePolicy.DEFAULT, Optional.of("east")));
         amend(new MetadataChange.Raise(Versions.V7));
-        amend(StalledServices.stall(STALLED, true));
+        amend(new MetadataChange.Pause(PAUSED, true));
         world.run(A_WHILE);
         assertThat(world.kernel(0).isRaising()).isTrue();
     }
@@ -540,7 +533,6 @@ class LanesFromBeforeTheRaiseTest {
     private void restore(Path folder) {
         var backup = Backups.take(world, folder.resolve("backup"));
         world = World.plan()
-                .wrapKernels(StalledServices::open)
                 .seed(2)
                 .nodesPerRegion(1)
                 .replicas(1)

@@ -18,9 +18,9 @@ import dev.vatline.kernel.store.RunQueue;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.random.StalledServices;
 import dev.vatline.values.References;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServicePolicy;
@@ -249,7 +249,6 @@ class UnsettledLanesTest {
     private static final long LIFETIME_MILLIS = 30_000;
 
     private final World world = World.plan()
-            .wrapKernels(StalledServices::open)
             .nodesPerRegion(1)
             .replicas(1)
             .settings(new Settings(32_768, 100, 900, LIFETIME_MILLIS, LIFETIME_MILLIS, LIFETIME_MILLIS))
@@ -311,14 +310,14 @@ class UnsettledLanesTest {
         gate.lacksHeap = envelope -> isLate.test(envelope.frame()) && held.add(envelope.position());
         client.await(pass.apply(hub));
         world.run(SECOND.multipliedBy(5));
-        stall(true);
+        pause(true);
         world.run(SECOND.multipliedBy(5));
         client.await(hub.book());
         gate.lacksHeap = _ -> false;
         held.forEach(position -> agenda.add(RunQueue.Kind.REQUEST, position));
         client.await(hubInKernel(0, "waker"));
         world.run(SECOND.multipliedBy(5));
-        stall(false);
+        pause(false);
         world.runUntil(() -> booked.size() == 2);
 
         assertThat(booked).containsExactly(0, 1);
@@ -336,7 +335,7 @@ class UnsettledLanesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestartedClientFollowsItsSavedCallsOnALaneThatHadNotSettled(boolean hasRenewed) {
-        stall(true);
+        pause(true);
         SimulatedClient process = named();
         Ledger first = process.client().service(NAME, Ledger.class, "ann");
         IntStream.range(0, MANY).forEach(number -> first.book(number, null));
@@ -351,7 +350,7 @@ class UnsettledLanesTest {
         Ledger again = last.service(NAME, Ledger.class, "ann");
         var _ = last.future(Promise.of(again)).thenAccept(lane -> lane.book(MANY, null));
         last.awaitSaved();
-        stall(false);
+        pause(false);
         world.runUntil(() -> booked.size() == MANY + 1);
 
         assertThat(booked).isSorted();
@@ -362,14 +361,14 @@ class UnsettledLanesTest {
     void aRestartedClientFollowsACallThatIsHeldUpOnALaneThatHadNotSettled() {
         Hub hub = client.await(client.create("hub", Hub.class, Blueprint.of(Branch.class)));
         SeparateLaneObjectsTest.holdCallsThatCarry(world, hub);
-        stall(true);
+        pause(true);
         SimulatedClient process = named();
         Client first = process.client();
         Hub witness = first.await(first.lookup("hub", Hub.class));
         var _ = first.service(NAME, Ledger.class, "ann").book(0, witness);
         first.awaitSaved();
         Client next = process.restart();
-        stall(false);
+        pause(false);
         var _ = next.await(next.service(NAME, Ledger.class, "ann")).book(1, null);
         world.run(SECOND.multipliedBy(5));
 
@@ -379,7 +378,7 @@ class UnsettledLanesTest {
     @Test
     void aRestartedClientsOtherLaneDoesNotWaitAndItsSessionCanExpireMeanwhile() {
         world.createService("other", ServicePolicy.DEFAULT);
-        stall(true);
+        pause(true);
         SimulatedClient process = named();
         var _ = process.client().service(NAME, Ledger.class, "ann").book(0, null);
         process.client().awaitSaved();
@@ -389,7 +388,7 @@ class UnsettledLanesTest {
         world.run(Duration.ofMillis(2 * LIFETIME_MILLIS));
 
         assertThatNoQuestionIsLeft();
-        stall(false);
+        pause(false);
         world.runUntil(() -> booked.size() == 1);
     }
 
@@ -404,8 +403,8 @@ class UnsettledLanesTest {
                 .doesNotContain(Space.LANE_QUESTIONS, Space.LAST_LANE_QUESTIONS);
     }
 
-    private void stall(boolean isStalled) {
-        world.await(world.operator("east").ask(new AdminRequest.Amend(StalledServices.stall(NAME, isStalled))))
+    private void pause(boolean isPaused) {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Pause(NAME, isPaused))))
                 .expect(AdminReply.Done.class);
     }
 }
