@@ -14,14 +14,17 @@
 
 **Fix.** `Conduct` adds those steps to the constructor's work, so a migration or a vouch must answer for them.
 
-**Calls.** At first a call through a remote interface was not followed, since any client may call that method again. But that does not give old objects the
-work. `SetUpMessages` now treats a call like a step, if no method or step of the program sends it. Its steps count as the sender's work. To count them as the
-receiver's was rejected: one migration of a bank would then answer for a timer that `register` starts for each account. If the receiver's migration does start the
-work, the deployer vouches.
+**Left.** A call through a remote interface is not followed. Any client or program may call that method again, so no jar says that it runs only once. For the same
+reason a trial's check cannot see a call that another program makes from what one version has told it.
 
-**Left.** Work in a branch of such a step or call is not counted, and nor are its calls. A trial's check cannot see a call that another program makes from what one
-version has told it.
+**An attempt that was undone.** 76b922dca treated a call like a step if only constructors and migrations send it, and counted the receiver's sure steps as the sender's work. That caught the example. An independent test on real processes then found three faults.
 
-**Test.** `ConstructorWorkTest.aTimerThatIsAddedTo*`. `aTimerInABranch*` shows what is left, and is expected to fail.
+- It **accepted** a timer that was added straight to a constructor, which 0.6.0 refuses. The receiver's steps were counted under their bare names, so another class's `tick` hid the new one.
+- It refused an upgrade that added a timer to an unrelated class's method of the same name, and one that only removed a method's last later caller. The migration that it asked for would have started work twice.
+- It refused a constructor's query that came to answer through a step, though old objects lacked nothing.
+
+The first two could be mended, by naming the receiver's class and by judging both versions together. The third is the rule itself: no jar says whether a step sets something up or only answers.
+
+**Test.** `ConstructorWorkTest.aTimerThatIsAddedToAStep*`. `aTimerThatIsAddedToAMethod*` shows what is left, and is expected to fail.
 
 Found by: a reading of the manual.

@@ -98,7 +98,6 @@ public final class Conduct {
         CodeReach code = new CodeReach(models);
         Conduct conduct = new Conduct();
         SchemaBuilder builder = new SchemaBuilder(code);
-        SetUpMessages setUp = new SetUpMessages(code, types);
         for (ObjectType type : types) {
             builder.addClass(type);
             StartedWork started = new StartedWork(code, types, type.type());
@@ -106,7 +105,6 @@ public final class Conduct {
                     type,
                     code,
                     started,
-                    setUp,
                     new StartingCode(code, jar.libraries(), type.type(), started::takesMessages),
                     builder.needsConstructor(type));
         }
@@ -125,17 +123,21 @@ public final class Conduct {
             ObjectType type,
             CodeReach code,
             StartedWork started,
-            SetUpMessages setUp,
             StartingCode starting,
             Predicate<Field> needsConstructor) {
+        Map<String, Method> setUpSteps = started.setUpSteps(type);
         Function<Executable, Work> work = root -> {
             Fingerprint fingerprint = starting.fingerprint(List.of(root));
             Map<Start, Long> own = started.of(Method.of(root), fingerprint.code());
             Map<Start, Long> all = new HashMap<>(own);
             own.forEach((start, count) -> {
-                if (start.guard().isEmpty()) {
-                    setUp.stepsOf(type, start.what())
-                            .forEach((next, times) -> all.merge(next, count * times, Long::sum));
+                Method setUp = setUpSteps.get(start.what());
+                if (setUp != null && start.guard().isEmpty()) {
+                    started.of(setUp, fingerprint.code()).forEach((next, times) -> {
+                        if (next.guard().isEmpty() && next.what().startsWith(StartedWork.STEP)) {
+                            all.merge(next, count * times, Long::sum);
+                        }
+                    });
                 }
             });
             return new Work(all, fingerprint);

@@ -47,8 +47,7 @@ final class StartedWork {
     /** Comes before the saved name of a durable class, whose own constructor is judged by itself. */
     static final String NEW = "a new ";
 
-    private static final String STEP = "the step ";
-    private static final String CALL = "the call ";
+    static final String STEP = "the step ";
 
     private final CodeReach code;
     private final List<RemoteType> steps;
@@ -105,34 +104,29 @@ final class StartedWork {
         return count(root);
     }
 
-    /** The steps and calls that the class's remote methods and steps can send. Only its constructors and migrations send any other. */
-    Set<String> sentLater(ObjectType own) {
-        return namesFrom(
-                Stream.concat(calls(own), steps(own)).map(Map.Entry::getValue).toList());
-    }
-
-    /** The words for each of the class's remote methods, with its code. */
-    Stream<Map.Entry<String, Method>> calls(ObjectType own) {
-        return own.interfaces().values().stream().flatMap(each -> bodiesOf(CALL, RemoteType.of(each, type)));
-    }
-
-    /** The same for its steps. */
-    Stream<Map.Entry<String, Method>> steps(ObjectType own) {
-        return Stream.ofNullable(own.steps()).flatMap(declared -> bodiesOf(STEP, declared));
-    }
-
-    /** The steps that a method is sure to start. */
-    Map<Start, Long> sureStepsOf(Method method) {
-        return of(method, "").entrySet().stream()
-                .filter(each ->
-                        each.getKey().guard.isEmpty() && each.getKey().what.startsWith(STEP))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    }
-
-    private Stream<Map.Entry<String, Method>> bodiesOf(String kind, RemoteType declared) {
-        return declared.methods().entrySet().stream()
-                .flatMap(method ->
-                        bodiesOf(method.getValue()).stream().map(body -> Map.entry(kind + method.getKey(), body)));
+    /**
+     * The class's steps that only its constructors and migrations can start, by the words for them. Each runs once in an object, and
+     * so may never run again in an old one.
+     */
+    Map<String, Method> setUpSteps(ObjectType own) {
+        if (own.steps() == null) {
+            return Map.of();
+        }
+        Map<String, Method> found = new HashMap<>();
+        List<Method> entries = new ArrayList<>();
+        for (RemoteType remote : own.interfaces().values().stream()
+                .map(each -> RemoteType.of(each, type))
+                .toList()) {
+            remote.methods().values().forEach(method -> entries.addAll(bodiesOf(method)));
+        }
+        own.steps()
+                .methods()
+                .forEach((name, method) -> bodiesOf(method).forEach(body -> {
+                    entries.add(body);
+                    found.put(STEP + name, body);
+                }));
+        found.keySet().removeAll(namesFrom(entries));
+        return found;
     }
 
     private List<Method> bodiesOf(RemoteMethod declared) {
@@ -247,7 +241,7 @@ final class StartedWork {
         return isStep || takesCalls(owner)
                 ? Arrays.stream(owner.getMethods())
                         .filter(method -> method.getName().equals(name))
-                        .map(method -> (isStep ? STEP : CALL) + SavedNames.of(method, name))
+                        .map(method -> (isStep ? STEP : "the call ") + SavedNames.of(method, name))
                 : Stream.empty();
     }
 
