@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.metadata.MetadataChange;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.service.ServiceInfo;
@@ -58,6 +60,18 @@ class ServiceListTest {
                         .toList());
         assertThat(list.silentServices()).containsExactly(silent);
         assertThat(Json.line(list)).contains("\"silent_kernels\":1");
+    }
+
+    @Test
+    void aPausedServiceIsListedAsPaused() {
+        world.await(world.operator("east").ask(new AdminRequest.Amend(new MetadataChange.Pause("b", true))));
+        world.run(Duration.ofSeconds(1));
+
+        ServiceList list = list();
+
+        assertThat(list.pausedServices()).containsExactly("b");
+        assertThat(list.services()).hasSize(NAMES.size() - 1);
+        assertThat(list.lacksAny()).isFalse();
     }
 
     private ServiceList list() {
