@@ -290,6 +290,7 @@ The journal has three folders: [design](#design), [measurements](#measurements) 
 | [What a dense chain waits for](measurements/a-chains-waits.md) | What a dense chain waits for, step by step, and why syncs stalled after checkpoints |
 | [What a leader's thread does, and what could not be taken from it](measurements/the-leaders-thread.md) | What a leader's thread does, and what could not be taken from it |
 | [The tail in 0.7.0, on separate machines](measurements/the-tail-in-0.7.md) | The whole peak beside 0.6.0 and a bare relay, on machines that lose time, and what stands in the way |
+| [An archive through a bad proxy](measurements/an-archive-through-a-bad-proxy.md) | Twenty cuts that were written to a real S3 server under faults, and restored |
 
 ## Bugs
 

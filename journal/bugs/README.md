@@ -8,31 +8,31 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | Mechanism | Pages |
 |---|---|
 | [Order, promises and cycles](#order-promises-and-cycles) | 37 |
-| [Flow control and fairness](#flow-control-and-fairness) | 19 |
+| [Flow control and fairness](#flow-control-and-fairness) | 22 |
 | [Bounded steps and memory](#bounded-steps-and-memory) | 33 |
 | [Quotas and full disks](#quotas-and-full-disks) | 15 |
 | [The log, elections and disks](#the-log-elections-and-disks) | 25 |
 | [Old and empty folders, and founding](#old-and-empty-folders-and-founding) | 28 |
 | [Overrides](#overrides) | 16 |
-| [The map, placement and drains](#the-map-placement-and-drains) | 33 |
-| [Links between nodes](#links-between-nodes) | 7 |
+| [The map, placement and drains](#the-map-placement-and-drains) | 34 |
+| [Links between nodes](#links-between-nodes) | 8 |
 | [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 24 |
-| [Abandoning kernels](#abandoning-kernels) | 50 |
-| [Clocks and timers](#clocks-and-timers) | 14 |
+| [Abandoning kernels](#abandoning-kernels) | 51 |
+| [Clocks and timers](#clocks-and-timers) | 16 |
 | [Rows and saved values](#rows-and-saved-values) | 23 |
 | [Isolation of programs](#isolation-of-programs) | 12 |
 | [Parked turns and unseen failures](#parked-turns-and-unseen-failures) | 26 |
 | [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 66 |
 | [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
 | [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
-| [Services, lanes and workers](#services-lanes-and-workers) | 41 |
-| [The web port and JavaScript](#the-web-port-and-javascript) | 24 |
-| [The directory](#the-directory) | 7 |
-| [Backups, exports and feeds](#backups-exports-and-feeds) | 34 |
-| [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 30 |
+| [Services, lanes and workers](#services-lanes-and-workers) | 43 |
+| [The web port and JavaScript](#the-web-port-and-javascript) | 29 |
+| [The directory](#the-directory) | 8 |
+| [Backups, exports and feeds](#backups-exports-and-feeds) | 44 |
+| [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 33 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
-| [Monitoring and diagnosis](#monitoring-and-diagnosis) | 9 |
-| [The tests themselves](#the-tests-themselves) | 11 |
+| [Monitoring and diagnosis](#monitoring-and-diagnosis) | 11 |
+| [The tests themselves](#the-tests-themselves) | 12 |
 
 ## Order, promises and cycles
 
@@ -76,6 +76,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Flow control and fairness
 
+- [A backlog held timers that fed nothing](a-backlog-held-timers-that-fed-nothing.md)
 - [A line that had waited at the gate for two seconds then moved many times slower](old-line-at-the-gate-moved-slowly.md)
 - [A message over 32 MiB was refused alone, and the calls behind it ran](a-message-over-its-limit-left-a-gap.md)
 - [A narrow window doubled several times before any credit could close it](window-opens-ahead-of-its-credits.md)
@@ -89,11 +90,13 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [After a vat with a backlog had left, its kernel took in 1 MB a second](backlog-of-a-vat-that-left.md)
 - [Backlogs did not reach the timers that fed them](backlogs-did-not-reach-their-timers.md)
 - [Backpressure deadlocked a JavaScript caller](answers-wait-behind-calls.md)
+- [Bounds on overload that were tried and left](overload-bounds-that-were-tried.md)
 - [Light senders were never slowed](light-senders-were-never-slowed.md)
 - [Near the hard cap, a call that sent nothing waited for minutes](whole-vat-paused-near-the-cap.md)
 - [One vat's flood held up others in three shared queues](floods-in-shared-queues.md)
 - [Producers that also wait for another promise are cut](room-that-was-used-later.md)
 - [Producers that waited for room were cut](room-was-given-to-all.md)
+- [The raise waited for a backlog](the-raise-waited-for-a-backlog.md)
 - [While one slow vat had a long inbox, its whole kernel took in 1 MB a second](long-inbox-held-back-all-links.md)
 
 ## Bounded steps and memory
@@ -249,6 +252,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [After an outage, one cut link froze the map](cut-link-froze-the-map.md)
 - [An interrupted `nodes drain` never retired its surplus kernels](interrupted-drain-retired-nothing.md)
 - [An overtaken move could not go back, or to a region that it was leaving](overtaken-moves.md)
+- [Drained founders became a second live cluster](drained-founders-became-a-second-cluster.md)
 - [During `placement spread`, one dead node stopped a kernel that had two sound replicas](a-half-spread-kernel-stopped-with-one-node.md)
 - [During an upgrade, one cut link froze the map](cut-link-froze-a-mixed-map.md)
 - [In two regions, one dead node stopped the map](map-in-two-regions-stopped.md)
@@ -270,6 +274,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A client's trace depth stopped a link](trace-depth-stops-a-link.md)
 - [A large value never crossed a slow link](slow-link-looks-dead.md)
 - [A raw call to a kernel that does not exist stayed queued for ever](call-to-a-kernel-that-does-not-exist.md)
+- [An idle node was everybody's funnel](an-idle-node-was-everybodys-funnel.md)
 - [On long links, sound paths were diverted](late-echo-opened-a-diversion.md)
 - [One stranger's handshakes delayed every new connection](one-strangers-handshakes-delayed-everyone.md)
 - [Two nodes whose dials crossed closed each other's connections without end](crossed-dials.md)
@@ -352,10 +357,12 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Under `spread`, a lost region could not be given up](lost-region-never-retired.md)
 - [Under `spread`, a region that was lost during a move within it could not be given up](region-lost-during-a-move.md)
 - [Vats moved while `abandon` repaired](moves-during-repairs.md)
+- [While `abandon` ran, a creation failed for want of its program](a-creation-needed-a-lost-shards-program.md)
 - [While `abandon` ran, calls by name to surviving vats failed as `Abandoned`](calls-by-name-during-abandon.md)
 
 ## Clocks and timers
 
+- [`nodes replace` stopped timers until the new node started](replacement-stopped-timers.md)
 - [A guessed timer cancelled any step of its vat](timers-could-be-guessed.md)
 - [A region that restarted by wrong clocks fired its timers early](region-restarted-by-wrong-clocks.md)
 - [A step of the clocks that was long over stopped `now()` in a region that was left alone](old-clock-step-stopped-a-region.md)
@@ -363,13 +370,14 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A wrong clock ended the refusal of lost keys](wrong-clock-freed-lost-keys.md)
 - [Every three seconds, vats that used the time waited a round trip](time-lapsed-under-steady-use.md)
 - [Keys expired and timers fired just after a machine had slept](stale-time-after-sleep.md)
+- [New timers waited for overdue ones](new-timers-waited-for-overdue-ones.md)
 - [One region's wrong clocks moved another region's time](one-regions-clocks-moved-another.md)
 - [One wrong clock expired keys, with one replica](wrong-clock-expired-keys.md)
+- [Signs of sleep piled up](signs-of-sleep-piled-up.md)
 - [Timers whose times had passed fired in the order in which they were set](overdue-timers-out-of-order.md)
 - [Two sleepers of five confirmed a stale time during a drain](drain-let-two-sleepers-confirm-the-time.md)
 - [Two suspended machines of nine gave a stale time](sleepers-outvoted-the-cluster.md)
 - [Under `spread`, losing the largest region stopped every vat that used time](small-regions-had-no-time.md)
-- [`nodes replace` stopped timers until the new node started](replacement-stopped-timers.md)
 
 ## Rows and saved values
 
@@ -603,6 +611,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A lane that a vat passed to its own object lost its order](lane-passed-within-a-vat-lost-its-order.md)
 - [A later call ran in a refused one's place once the lane was let go](later-call-ran-in-a-refused-ones-place.md)
 - [A node with `max_clients` clients posted nothing](full-node-posted-nothing.md)
+- [A paused service could not be listed or changed, and lost a post's answer](a-paused-service-could-not-be-changed.md)
 - [A poll of a paused subscriber never ended](poll-of-a-paused-subscriber.md)
 - [A post that got 200 under an odd or large head was repeated for ever](odd-head-was-no-reply.md)
 - [A refused retry let the lane pass an attempt that still ran](refused-retry-let-the-lane-pass-an-attempt.md)
@@ -622,6 +631,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [An answer that was larger than a packet ended its worker's client](large-answer-ended-its-worker.md)
 - [An attempt that was given up took effect after later calls of its lane](given-up-attempt-ran-late.md)
 - [An exception in a worker's stage was final](failed-stage-was-final.md)
+- [An object that got its lane late passed the vat's other calls](a-late-object-lost-its-lanes-order.md)
 - [Answers waited a minute for each retry](answers-waited-a-minute-each.md)
 - [Callers that were each within the hard cap lost calls to a service](service-was-cut-from-itself.md)
 - [Calls that had failed at their deadlines stayed in the backlog](expired-calls-filled-the-backlog.md)
@@ -649,13 +659,18 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Answers to POSTs that nobody read could end a node](unread-answers-end-a-node.md)
 - [Calls through the gateway can wait for each other for ever](javascript-calls-wait-for-each-other.md)
 - [From JavaScript, passing a result overtook a call on one of its fields](passed-result-overtook-its-field.md)
+- [Frozen callers kept the room that others' large messages needed](frozen-callers-kept-others-room.md)
 - [JavaScript's `resolve` was answered before it was saved](javascript-decision-unsaved.md)
 - [Keyed POSTs counted against no connection](keyed-posts-were-not-counted.md)
 - [One call on a plain result hung its whole WebSocket session](call-on-a-plain-result-hangs-a-socket.md)
 - [One huge POST failed its token's other POSTs](huge-post-ended-a-shared-session.md)
+- [Sockets outlasted their node's service](sockets-outlasted-their-nodes-service.md)
+- [The node's pings made a busy JavaScript client end its socket](pings-ended-a-busy-socket.md)
 - [The search for rings stalled the gateway](ring-search-stalled-the-gateway.md)
+- [Two large sockets got small ones cut](large-sockets-got-small-ones-cut.md)
 - [Unread answers of many tokens could fill a node's heap](each-token-had-an-answer-beyond-the-budget.md)
 - [Unread stories and polls ran a node out of heap](unread-stories-and-polls-filled-the-heap.md)
+- [Uploads to a paused vat stopped their token's other requests](uploads-to-a-paused-vat-stopped-other-requests.md)
 - [Web callers that did not read denied others their large answers](unread-answers-denied-others.md)
 - [Web requests that waited filled a node's heap](waiting-web-requests-fill-the-heap.md)
 - [When a WebSocket ended, one call was skipped and the next ran](javascript-skipped-a-call.md)
@@ -666,14 +681,18 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A payment by name passed the creation of its account](a-payment-by-name-passed-the-creation.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
 - [An `end` that waited in a cut ended a vat that was created ten seconds later](old-end-ended-an-unrelated-vat.md)
+- [An `end` that waited through `abandon` ended a later vat](an-end-outlived-its-shard.md)
 - [An overtaken `end` took the answer of the `end` that cancelled a paused creation](overtaken-end-took-anothers-answer.md)
 - [An unanswered `end` ended a vat that another caller created after it](end-ended-a-later-vat.md)
 - [The directory denied a vat or a program that existed](directory-denied-what-existed.md)
 
 ## Backups, exports and feeds
 
+- [`--at` guessed after all the clocks had leapt](at-guessed-after-a-leap.md)
 - [A backup by the last release's command could not be restored](old-commands-backup-could-not-be-restored.md)
+- [A batch blocked its subscriber for ever](a-batch-blocked-its-subscriber.md)
 - [A call from before the raise got a new id after a restore](call-from-before-the-raise-changed-its-id.md)
+- [A cut that had ended refused the next](ended-cut-refused-the-next.md)
 - [A failed promise in a feed's entry seemed to stop a JavaScript consumer for good](failed-promise-in-a-page.md)
 - [A feed stopped at an entry with very many promises, or whose promises had failed with much text](feed-stops-at-many-failed-promises.md)
 - [A feed whose entries held settled promises could never be read](feed-of-settled-promises.md)
@@ -683,6 +702,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A local restore refused the backup of a spread cluster with a retired region](local-restore-after-a-retired-region.md)
 - [A map passed for a reference in an export](map-passed-for-a-reference-in-an-export.md)
 - [A node that was restored again was locked out](half-restored-node-was-locked-out.md)
+- [A refused subscription left a service behind](refused-subscription-left-a-service.md)
 - [A restore brought back a revoked token, old ids, old folders and an old placement](restores-took-the-past-for-their-own.md)
 - [A restore missed a service that was moving](restore-missed-a-moving-service.md)
 - [A slow leader failed a backup or a search with "out of turn"](a-repeated-confirmation-failed-a-cut.md)
@@ -701,11 +721,17 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [An export left out failures that were kept for a retry](export-left-out-kept-failures.md)
 - [An export left out the calls that waited in a service](export-left-out-carried-calls.md)
 - [An export was refused if a vat was moving](export-refused-a-moving-vat.md)
+- [Another program's item stopped a topic](another-programs-item-stopped-a-topic.md)
 - [Any election restarted a whole backup](an-election-restarted-a-backup.md)
 - [One story whose kernel was out of reach stopped all the others](one-story-stopped-the-others.md)
 - [One wrong clock emptied the archive](wrong-clock-emptied-the-archive.md)
+- [Six replicas were restored as three](six-replicas-were-restored-as-three.md)
+- [Subscribing waits for every kernel](subscribing-waits-for-every-kernel.md)
 - [The archiver reported cuts that could not be restored](cuts-that-could-not-be-restored.md)
+- [Topics that nobody used any more used up a kernel](old-topics-used-up-a-kernel.md)
 - [Two restores of one backup can give out the same ids](two-restores-repeat-ids.md)
+- [Two restores with one `restored` line had one id](two-restores-had-one-id.md)
+- [What still stops cuts](what-still-stops-cuts.md)
 
 ## Tokens, certificates and the audit log
 
@@ -715,7 +741,9 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [`token create` deleted the secret while it could not know whether the token was made](unanswered-token-lost-its-secret.md)
 - [`token list` gave an old list with no warning](old-token-list.md)
 - [A denied administrator became the last, and worked again](denied-administrator-became-the-last.md)
+- [A flood pushed the last copy of a deployment out of the audit log](a-flood-pushed-out-the-last-copy.md)
 - [A former leader of the map refused a valid token for good](former-map-leader-refused-a-token.md)
+- [A holder's rate was lost with its last token](rate-was-lost-with-the-last-token.md)
 - [A narrower token gets its holder's earlier references by repeating a key](narrower-token-repeats-a-key.md)
 - [A node took a renewed certificate that no handshake could use](renewal-with-an-unusable-key.md)
 - [A rate counted questions as calls, and a keyed chain as one call](rates-counted-the-wrong-calls.md)
@@ -724,6 +752,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A revocation lapsed when its sender was revoked](revocation-lapsed-with-its-sender.md)
 - [A revoked first token could found a cluster, and came back with a restore](revoked-first-token-founded-a-cluster.md)
 - [A revoked token worked again, and clients gave theirs to a removed node](revoked-tokens-worked-again.md)
+- [A round called a method that its token might not](round-ignored-a-tokens-methods.md)
 - [A token that could only deploy brought trusted code back](deployer-brought-trusted-code-back.md)
 - [A worker's message passed any list of methods](workers-message-passed-any-list-of-methods.md)
 - [A wrong `authority.pem` stopped a node's web port](wrong-authority-stopped-the-web-port.md)
@@ -754,8 +783,10 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [`status` said that a replica had restarted when it had not](status-invented-a-restart.md)
 - [`why` said that a client had a call which it had never been given](why-said-a-call-was-given.md)
 - [`why` said that a client which had closed had been given a call](why-says-a-closed-client-has-the-call.md)
+- [A node that nobody heard said that it was ready](mute-node-was-ready.md)
 - [A trace was drawn as finished while one of its calls waited](trace-ended-while-its-call-rested.md)
 - [Rarely called methods were missing from the metrics](rare-methods-were-not-timed.md)
+- [The console showed a finished keyed call as waiting](finished-keyed-call-seemed-to-wait.md)
 - [The console showed what it did not know as fact](console-shows-the-unknown-as-fact.md)
 
 ## The tests themselves
@@ -763,6 +794,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A network test failed on a busy machine](network-test-raced-its-handshakes.md)
 - [A test failed by the order of a `Map.of`](a-test-went-by-the-order-of-a-map.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
+- [A test server's port could be taken](test-servers-port-could-be-taken.md)
 - [A wait for a process that had ended could last for ever](waited-for-a-reused-process-id.md)
 - [Preparing to stop a runaway turn could crash the JVM](stopper-crashed-the-jvm.md)
 - [Random runs lost what they needed for their own checks](random-runs-that-lost-their-own-tools.md)
