@@ -122,3 +122,7 @@ The dense peak in the safe configuration ran in turn on a quiet machine, three t
 - **A hop waits for a batch.** The leader's thread is [71% kernel](the-leaders-thread.md), whose profile is flat. Nothing made a seal or a turn cheaper.
 - **Running ahead stays off.** `far` lost more than a tenth at p99 with it in the last three of the four clusters' comparisons, though each is one run.
 - **Three replicas stay the default.** Six took 1.3 times the cores, but over 600 ms more at the median, on both clusters. They were not run through faults.
+
+## Faults beside 0.6.0
+
+The question for 30 machines: the faults above took longer than 0.6.0's had on another cluster. Is that the cluster or the build? One machine cannot say, since it has no power to cut and no separate disks.
