@@ -53,9 +53,6 @@ final class MembershipChanger {
     /** After a restart of all, the nodes are cleared to serve within this of each other. The first must not be given every lead. */
     private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    /** By now a node has forgotten the stalls that taking over caused it. */
-    private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(15);
-
     private final int self;
     private final DesiredMembers desired;
     private final DiskScope scope;
@@ -162,7 +159,7 @@ final class MembershipChanger {
     private boolean isPreferred(FollowerProgress voter) {
         return (voter.member() == desired.preferredLeader() || isNextInLine(voter))
                 && voter.steadyTicks() >= STEADY_TICKS
-                && !voter.readiness().fitness().isUnfitBeside(fitnessApartFromTakeover())
+                && !voter.readiness().fitness().isUnfitBeside(fitnessToKeepLead())
                 && (voter.syncedIndex() >= leader.commitIndex()
                         || !isFarSlower(voter.readiness().syncMillis(), syncMillis()));
     }
@@ -171,7 +168,18 @@ final class MembershipChanger {
     private boolean isNextInLine(FollowerProgress voter) {
         int rank = desired.rankOf(voter.member());
         return rank < desired.rankOf(self)
-                && desired.succession().stream().limit(rank).noneMatch(this::isSteady);
+                && desired.succession().stream()
+                        .limit(rank)
+                        .allMatch(earlier -> !isSteady(earlier) || standsInFor(voter, earlier));
+    }
+
+    /** Whether it is the steady neighbour of a member that is slow. */
+    private boolean standsInFor(FollowerProgress voter, int member) {
+        FollowerProgress other = leader.follower(member);
+        return other != null
+                && other.readiness().fitness() == Fitness.SLOW
+                && voter.readiness().fitness() == Fitness.STEADY
+                && !desired.areApart(voter.member(), member);
     }
 
     private Comparator<FollowerProgress> fittestFirst() {
@@ -188,16 +196,10 @@ final class MembershipChanger {
         return fitness == Fitness.STEADY && !desired.succession().isEmpty() ? Fitness.USUAL : fitness;
     }
 
-    /**
-     * Taking over stalls a busy node for a moment, which is no reason to give the lead back to a slow one. Nor are later stalls, for a
-     * leader in another region, unless it is slow itself and falls behind.
-     */
-    private Fitness fitnessApartFromTakeover() {
-        Fitness fitness = desired.fitness();
-        boolean isExcused = isAbroad()
-                ? fitness != Fitness.SLOW || !desired.isBehind()
-                : fitness == Fitness.USUAL && scope.nowNanos() - beganNanos < TAKEOVER_NANOS;
-        return beganSteady && isExcused ? Fitness.STEADY : fitness;
+    /** A leader that took over a spread group in good health keeps it through its own stalls, until it is slow and falls behind. */
+    private Fitness fitnessToKeepLead() {
+        boolean isSpread = isAbroad() || !desired.succession().isEmpty();
+        return beganSteady && isSpread && !desired.isBehind() ? Fitness.STEADY : desired.fitness();
     }
 
     private boolean isAbroad() {

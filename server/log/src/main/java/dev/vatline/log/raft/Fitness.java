@@ -12,6 +12,6 @@ public enum Fitness {
 
     /** Whether a leader should keep its place rather than give it to a replica that is like this. */
     public boolean isUnfitBeside(Fitness leader) {
-        return this == SLOW ? leader == STEADY : this == COLD && leader.compareTo(COLD) < 0;
+        return compareTo(COLD) >= 0 && compareTo(leader) > 0;
     }
 }

@@ -151,6 +151,43 @@ class StarvedLeaderTest {
         assertThat(load.terms()).containsExactly(1L, 1L, 1L, 3L, 1L, 1L);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {14, 60})
+    void aNeighbourThatStallsButKeepsUpDoesNotGiveTheLeadBackToAStarvedMachine(int stalls) {
+        Load load = new Load(plan.replicas(6), 68, STARVED);
+        SimulatedNode neighbour = load.world.leaderOf(STARVED ^ 1);
+        load.world.leaderOf(STARVED).host().processor().contend(0.4);
+        load.run(5);
+        assertThat(load.world.leaderOf(STARVED)).isEqualTo(neighbour);
+        load.percents[STARVED] = 10;
+        load.run(16);
+
+        load.starve(neighbour, ofMillis(20), ofMillis(45));
+        load.world.after(ofMillis(45L * stalls), load.starved::clear);
+        load.run(5);
+
+        assertThat(load.terms().get(STARVED)).isEqualTo(2);
+        load.finish();
+    }
+
+    @Test
+    void aLeadThatWentAbroadReturnsToTheNeighbourOnceThatIsWell() {
+        Load load = new Load(plan.replicas(6), 68, STARVED);
+        SimulatedNode home = load.world.leaderOf(STARVED);
+        SimulatedNode neighbour = load.world.leaderOf(STARVED ^ 1);
+        load.starve(neighbour);
+        home.host().processor().contend(0.4);
+        load.run(5);
+        assertThat(load.world.leaderOf(STARVED)).isNotIn(home, neighbour);
+
+        load.starved.clear();
+        load.run(14);
+
+        assertThat(load.world.leaderOf(STARVED)).isEqualTo(neighbour);
+        assertThat(load.terms()).containsExactly(1L, 1L, 1L, 3L, 1L, 1L);
+        load.finish();
+    }
+
     @Test
     void noLeadGoesToAMachineThatStarvesItsOwnKernel() {
         Load load = new Load(plan, 30, 0, 1, 2, 4, 5);
