@@ -11,17 +11,20 @@ public final class ProcFile {
 
     /** What follows a label, or nothing if there is no such line or file. */
     public static String labelled(Path file, String label) {
-        List<String> lines;
-        try {
-            lines = Files.readAllLines(file);
-        } catch (IOException absent) {
-            return "";
-        }
-        return lines.stream()
+        return lines(file).stream()
                 .filter(line -> line.startsWith(label))
                 .map(line -> line.substring(label.length()).strip())
                 .findFirst()
                 .orElse("");
+    }
+
+    /** None if there is no such file. */
+    public static List<String> lines(Path file) {
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException absent) {
+            return List.of();
+        }
     }
 
     /** A size in kibibytes, with or without its unit, as bytes. Nothing is zero. */

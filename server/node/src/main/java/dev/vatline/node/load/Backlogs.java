@@ -21,6 +21,7 @@ public final class Backlogs {
     private volatile long strainedMillis;
     private volatile long behindMillis;
     private volatile double lostShare;
+    private volatile boolean isCrowded;
 
     public Backlogs(Loop clock, Cpu cpu) {
         this.cpu = cpu;
@@ -54,6 +55,15 @@ public final class Backlogs {
     public boolean isLeadingWell() {
         return clock.steadyMillis() - ledMillis < PRESENT_MILLIS
                 && clock.steadyMillis() - strainedMillis >= RECENT_MILLIS;
+    }
+
+    /** Whether the machine's cores had no time for another busy kernel in the last second. */
+    public boolean isCrowded() {
+        return isCrowded;
+    }
+
+    void setCrowded(boolean value) {
+        isCrowded = value;
     }
 
     boolean isPresent() {

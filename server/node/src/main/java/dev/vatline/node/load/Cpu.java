@@ -1,6 +1,7 @@
 package dev.vatline.node.load;
 
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,9 @@ public interface Cpu {
 
     /** The processor time that the calling thread has had. */
     long threadNanos();
+
+    /** How many of the cores that the process may use no program has wanted since the last call, which was so long ago. */
+    double takeIdleCores(long periodNanos);
 
     /** Whether a process that had so much processor time in a period delayed its own threads, which says nothing about the machine. */
     default boolean isSaturatedBy(long spentNanos, long periodNanos) {
@@ -33,6 +37,7 @@ public interface Cpu {
         private static final int ROUNDS = 10_000;
 
         private final LongSupplier warmingMillis;
+        private final IdleCores idleCores = new IdleCores(Path.of("/proc"));
 
         /** Keeps the compiler from removing the work. */
         private long mixed = 1;
@@ -63,6 +68,11 @@ public interface Cpu {
         @Override
         public long threadNanos() {
             return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
+
+        @Override
+        public double takeIdleCores(long periodNanos) {
+            return idleCores.take(periodNanos);
         }
 
         /** About 20 microseconds in which each step needs the last, so that the time depends little on the compiler. */

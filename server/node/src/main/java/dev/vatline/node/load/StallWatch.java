@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * SpeedProbe} starts a trial: a quick series of timers, whose lateness adds up to the time that was lost.
  *
  * <p>Timers miss short stalls, and rivals that a thread which wakes may overtake. A loop that is behind misses neither, so its {@link
- * Backlogs} can show a machine to be starved too.
+ * Backlogs} can show a machine to be starved too. On a quiet node, rivals show only in that no core is idle.
  */
 final class StallWatch {
     private static final Logger LOG = LoggerFactory.getLogger(StallWatch.class);
@@ -43,6 +43,9 @@ final class StallWatch {
     /** The first hold for a starved machine is the balancer's rest. Idle, it may look well, and a wrong return costs seconds. */
     private static final long STARVED_HOLD_MILLIS = 300_000;
 
+    /** A busy kernel that comes to a machine with less than this idle would have to compete for a core. */
+    private static final double LEAST_IDLE_CORES = 0.5;
+
     private final Loop loop;
     private final Backlogs backlogs;
     private final Cpu cpu;
@@ -53,6 +56,7 @@ final class StallWatch {
 
     private volatile Fitness fitness = Fitness.USUAL;
     private long unsteadyUntilMillis;
+    private long countedMillis;
     private boolean isTrying;
     private boolean isStarved;
 
@@ -67,6 +71,7 @@ final class StallWatch {
         starvedHold = new Hold(STARVED_HOLD_MILLIS);
         startedMillis = loop.steadyMillis() + FIRST_HOLD_MILLIS / 2;
         unsteadyUntilMillis = loop.steadyMillis() + FIRST_HOLD_MILLIS;
+        countedMillis = loop.steadyMillis();
     }
 
     Fitness fitness() {
@@ -81,6 +86,15 @@ final class StallWatch {
         publish();
         isStarved &= fitness == Fitness.SLOW;
         watchBacklog();
+        countIdleCores();
+    }
+
+    private void countIdleCores() {
+        long millis = loop.steadyMillis() - countedMillis;
+        if (millis >= TRIAL_MILLIS) {
+            countedMillis += millis;
+            backlogs.setCrowded(cpu.takeIdleCores(millis * 1_000_000) < LEAST_IDLE_CORES);
+        }
     }
 
     private void watchBacklog() {

@@ -79,6 +79,7 @@ public final class Processor implements Cpu {
     private double share = 1;
     private double rivalsShare;
     private long spentNanos;
+    private long countedNanos;
     private long warmNanos;
 
     public Processor(Timeline timeline, Costs costs) {
@@ -136,6 +137,14 @@ public final class Processor implements Cpu {
     @Override
     public long threadNanos() {
         return running == null ? 0 : running.ranNanos;
+    }
+
+    /** Rivals use whatever the process leaves. */
+    @Override
+    public double takeIdleCores(long periodNanos) {
+        double usedCores = (double) (spentNanos - countedNanos) / share / (double) periodNanos;
+        countedNanos = spentNanos;
+        return rivalsShare > 0 ? 0 : costs.cores() - usedCores;
     }
 
     /** Makes the running task take this much longer. Its loop's clock shows that at once, and its other tasks wait. */

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Six spread kernels run ahead, on machines of four cores. Each keeps calling its neighbour, at a rate that nothing slows. */
 @Tag("long")
@@ -199,10 +198,10 @@ class StarvedLeaderTest {
         assertThat(load.terms()).containsOnly(1L);
     }
 
-    @Test
-    @ExpectedToFail(value = "a quiet second counts as one that lost no time", withExceptions = AssertionError.class)
-    void noLeadGoesToAMachineThatIsStarvedWorseButHasLittleToDo() {
-        Load load = new Load(plan, 68, STARVED);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void noLeadGoesToAMachineThatIsStarvedWorseButHasLittleToDo(int replicas) {
+        Load load = new Load(plan.replicas(replicas), 68, STARVED);
         load.world.nodes().forEach(node -> node.host().processor().contend(0.8));
         SimulatedNode home = load.world.leaderOf(STARVED);
         home.host().processor().contend(0.4);
