@@ -12,14 +12,22 @@ A kernel is **behind** while its loop is busy for over 98% of each second. The b
 |---|---|
 | The kernel is behind. | A hop through a leader in another region costs up to 80 ms more. Stalls alone cost less. |
 | Its machine is slow. While a kernel is behind, it is enough that its loop has had no processor for a quarter of two seconds. | A kernel that is too busy for a healthy machine would be behind anywhere. Stalls that the node's own load causes do not count, so an overloaded cluster moves nothing. |
-| The successor's machine is steady, the loop that it has there is under 40% busy, and its node leads a kernel, none of which has been behind or starved for 5 s. | Two kernels on one loop would both fall behind. A node that leads nothing is cold, and has not shown that it can. |
+| The successor's machine is steady and [has half a core idle](../bugs/lead-went-to-a-worse-machine.md), the loop that it has there is under 40% busy, and its node leads a kernel, none of which has been behind or starved for 5 s. | Two kernels on one loop would both fall behind. A node that leads nothing is cold, and has not shown that it can. |
 
 The lead comes back after five minutes, and no sooner than 10 s after timers last lost 15%. That time doubles, up to 32 times, if the kernel falls behind again within five minutes.
 A successor that is itself starved and behind passes the lead to the third region, or else back. Otherwise it keeps the lead through its own stalls.
+With six replicas the successor is the neighbour, if that is steady, and a lead that went abroad [comes back to it](../bugs/lead-returned-to-a-starved-machine.md) once it is.
 The first version [missed two kinds of starvation](../bugs/starved-leaders-that-timers-missed.md).
 
 No packet changes. A follower with no slack just calls itself usual where it would have said steady, [if its leader is in another region](../bugs/neighbour-no-longer-relieved.md). So that this does not disturb [the succession](dealing-out-leaders.md), a leader that stops now ranks its steady and usual followers alike.
 The handover already [sends nothing early](starting-over.md#a-leader-that-is-replaced-while-it-lives) from the moment that it holds its batches, so no neighbour starts over.
+
+## Why none of this affects safety
+
+Fitness, slack, idle cores and the succession are read only to choose whether a leader hands over of its own accord, and to whom. The choice is among voters that can lead.
+The handover then holds new batches, waits until the successor has the whole log, and asks it to stand. The successor needs the votes of an ordinary election, in which no voter reads a fitness.
+A stopping node does the same at any moment, with any such voter, so every choice that these rules can make was already a possible history. A wrong or stale figure costs time, and nothing else.
+No rule for a commit, a vote or a change of members reads these figures, and none of them is saved.
 
 ## The options
 
@@ -42,9 +50,7 @@ A first draft with 75% had a slowest call of 1.4 s around the handover, and 280 
 
 - **With no loops for followers,** as on two cores, busy nodes have no slack to offer, and a starved leader stays behind until the balancer moves it.
 - For the balancer, a kernel that rests between portions of heavy turns does not count as behind.
-- **A lead can go to a worse machine.** A loop that is busy for under 200 ms in a second counts as losing nothing, so a starved node with a quiet kernel offers to take over.
-  In an independent test on real processes, the lead left a machine that lost 55% for one that lost 81%, and then for the third region, in three runs of three. The worst call went from under 0.8 s to between 6 and 9 s.
-  Each machine on that round is then slow for five minutes. Taking a quiet second as no proof would stop idle, healthy nodes from relieving anybody. The thread's wait for a core, which Linux counts, might tell the two apart.
+- A quiet successor cannot see a host that takes time only from busy machines, or a container's quota. It is found out once it leads, and passes the lead on.
 - Where most machines are starved, few followers are steady, and most leads stay where they are.
 - Rivals that make no timer late are found out only by giving the lead back. That happens less and less often, and at last every 320 s.
 - A processor that is only slower, with no gaps, is left to the balancer.
