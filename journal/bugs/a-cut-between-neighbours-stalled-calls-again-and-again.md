@@ -16,6 +16,8 @@ The test then showed a second cause. A follower whose gap was filled directly wi
 
 **Fix.** Any missed entry that went that way puts the hop in doubt. The leader then sends one heartbeat a second through the neighbour, under an epoch that nothing else has. An answer quotes the highest epoch that its sender has seen, so it shows when one has arrived. No packet changed. A hop that was only overtaken is trusted again after a tick and a round trip.
 
-**What is left.** Releases can cross the hop in the other direction than entries do. A cut of only that direction is not noticed, and each lost packet waits for its link's own probe.
+**A cut of one direction** was left, and found by reading. Entries went from the lower member to the higher, and releases usually the other way. A cut of only that direction was not noticed, and each lost packet waited for its link's own probe. In the simulator, 40 releases of 100 batches went into such a cut.
+Now the higher member is the releaser, so releases cross the hop as entries do, and nothing of that group's routes needs the other direction. Trying both directions with heartbeats would have needed a second doubt for each follower, and packets at all times.
+A route has the same two followers as before, and each still passes a packet on only after its own sync. Either could already be the releaser, by the order of the voters, so safety is untouched.
 
-**Test.** `SixInThreeRegionsTest.aCutBetweenNeighboursIsNotTriedAgainWithEntriesUntilItHasHealed`.
+**Tests.** `SixInThreeRegionsTest.aCutBetweenNeighboursIsNotTriedAgainWithEntriesUntilItHasHealed` and `noPacketIsSentIntoACutOfOneDirectionBetweenNeighbours`.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How entries and packets travel among six replicas. Members 0 and 3 are in one region, 1 and 4 in the next, and 0 leads. */
@@ -107,6 +108,24 @@ class SixInThreeRegionsTest {
         group.blocked.clear();
         write();
         assertThat(crossings).isPositive();
+    }
+
+    @ParameterizedTest(name = "from {0} to {1}")
+    @CsvSource({"1, 4", "4, 1"})
+    void noPacketIsSentIntoACutOfOneDirectionBetweenNeighbours(int from, int to) {
+        group.blocked.add(List.of(from, to));
+        write();
+        group.tap = (link, packet) -> {
+            if (link.equals(List.of(from, to)) && Packets.decode(packet) instanceof Message.RoutedRelease) {
+                crossings++;
+            }
+        };
+        long before = group.ledger.releasedElsewhere;
+
+        write();
+
+        assertThat(crossings).isZero();
+        assertThat(group.ledger.releasedElsewhere - before).isGreaterThan(BATCHES / 2);
     }
 
     private void write() {
