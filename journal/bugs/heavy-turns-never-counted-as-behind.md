@@ -13,6 +13,8 @@ Found by: an independent test on real processes.
 | **Count a rest while work waits** | Chosen. |
 
 **Fix.** `Occupancy` adds those rests to the loop's busy time. The lead still moves only if the machine is starved or slow.
-The balancer keeps the loop's own measure. Its rules were tuned on that, and have not been tried with this one.
 
-**Test.** `HeavyTurnsTest`. It also shows that a starved leader that keeps up stays, and so does a healthy one that is behind.
+**The balancer at first kept the loop's own measure,** so it did not see such a kernel either. In the simulator, a kernel with 91 turns of 5 ms a second ran on a machine at 78% of the usual speed. Its loop was half busy, its delay grew by 0.18 s each second, and nothing moved.
+Now there is one measure, and the lead moves to a neighbour after about 9 s. The balancer still weighs a move by the loop's real time, so it makes none that does not help.
+
+**Test.** `HeavyTurnsTest`. It also shows that a starved leader that keeps up stays, and so does a healthy one that is behind. Its last test is the balancer's.

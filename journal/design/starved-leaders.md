@@ -6,7 +6,7 @@ The balancer could copy the kernel to a neighbour, but only from about 41%, and 
 
 ## The rule
 
-A kernel is **behind** while its loop is busy for over 98% of each second. The balancer uses that measure. For the handover, [a rest between heavy turns](../bugs/heavy-turns-never-counted-as-behind.md) counts as busy too, if work is waiting. A spread one goes to another region, by the usual handover, when all of these hold.
+A kernel is **behind** while its loop is busy for over 98% of each second. [A rest between heavy turns](../bugs/heavy-turns-never-counted-as-behind.md) counts as busy too, if work is waiting. The balancer uses the same measure. A spread one goes to another region, by the usual handover, when all of these hold.
 
 | Condition | Why |
 |---|---|
@@ -49,7 +49,7 @@ A first draft with 75% had a slowest call of 1.4 s around the handover, and 280 
 ## What is left
 
 - **With no loops for followers,** as on two cores, busy nodes have no slack to offer, and a starved leader stays behind until the balancer moves it.
-- For the balancer, a kernel that rests between portions of heavy turns does not count as behind.
+- The balancer cannot tell that a machine is slower than others that have never had work, since their speed is not known.
 - A quiet successor cannot see a host that takes time only from busy machines, or a container's quota. It is found out once it leads, and passes the lead on.
 - Where most machines are starved, few followers are steady, and most leads stay where they are.
 - Rivals that make no timer late are found out only by giving the lead back. That happens less and less often, and at last every 320 s.

@@ -37,7 +37,7 @@ final class Slack {
      * @param driver of the spread kernel, if that runs here
      */
     void tick(@Nullable KernelDriver driver) {
-        isBehind = driver != null && driver.isFullyOccupied();
+        isBehind = driver != null && driver.behindNanos() > 0;
         double lostShare = takeLostShare();
         if (driver != null) {
             node.note(isBehind, lostShare);
