@@ -61,6 +61,9 @@ It needs cluster version 7, and `EndClock.stamp` is the only branch: before that
 - An `end` can still pass a creation, and fail with `NoSuchVat`. Stamps would make it safe to wait for creations that precede it inside the cluster. But a creation that is sent a second later, by a caller that has heard nothing, can have a lower stamp too.
   A waiting `end` would discard that vat, so it does not wait.
 - An unanswered `end` can end a vat that is ordered less than three seconds after it, if nothing in the cluster links the two.
+- A client's `end` is stamped only when its session's kernel takes it. An independent test froze that kernel's node, and an `end` then ended a vat that was created ten seconds after it was sent.
+  A lower stamp would not do, since the kernel may have heard the creation's clock by then, and must pass that in case the client has heard of the vat. So it needs a second comparison, of times.
+  A client's own clock cannot be trusted for that, so the request would have to carry the cluster's time as the client last heard it. That was not built.
 - An `end` from a kernel whose time is behind can be refused just after any other `end`. One number cannot say which end a creation follows.
 - The heir of an abandoned shard has lost its vats' stamps, so it [refuses the ends that waited for it](../bugs/an-end-outlived-its-shard.md).
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shard shard, Hosts hosts)
         implements Calls.OfHeldVats, Steps.OfHeldVats {
-    record QueuedEnd(Promise<Void> result, Reach reach, long stamp, boolean hasCancelled) {}
+    /** @param cancelled the stamp of the last vat that has been cancelled, until an end is told of that */
+    record QueuedEnd(Promise<Void> result, Reach reach, long stamp, Optional<Long> cancelled) {}
 
     /** How often a wait for a constructor looks whether a pause has met it. */
     static final Duration LOOK_EVERY = Duration.ofMillis(750);
@@ -94,14 +95,20 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
             later.cancelIfEnded(name);
             return;
         }
-        ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, true));
+        ends.put(
+                name,
+                new QueuedEnd(
+                        end.result,
+                        end.reach,
+                        end.stamp,
+                        Optional.of(shard.stamped().stampOf(name))));
         var _ = demolish(name);
     }
 
     /** Notes an end that waits in its name's queue, so that it cancels any vat that is held ahead of it. */
     Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach, long stamp) {
         if (areKnown(hosts.topology())) {
-            ends.put(name, new QueuedEnd(result, reach, stamp, hasCancellation(name)));
+            ends.put(name, new QueuedEnd(result, reach, stamp, cancelledStamp(name)));
             cancelIfEnded(name);
         }
         return result;
@@ -110,25 +117,22 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
     /** Whether the end that has reached the head of a name's queue has cancelled a vat. Only one end is told so. */
     boolean takeCancellation(String name) {
         QueuedEnd end = ends.get(name);
-        if (end == null || !end.hasCancelled) {
+        if (end == null || end.cancelled.isEmpty()) {
             return false;
         }
-        ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, false));
-        shard.stamped().forgetIfUnused(name);
+        ends.put(name, new QueuedEnd(end.result, end.reach, end.stamp, Optional.empty()));
         return true;
     }
 
-    /** Whether a vat has been cancelled, and no end has been told so yet. */
-    boolean hasCancellation(String name) {
-        QueuedEnd end = ends.get(name);
-        return end != null && end.hasCancelled;
+    /** Present if a vat has been cancelled, and no end has been told so yet. */
+    Optional<Long> cancelledStamp(String name) {
+        return Optional.ofNullable(ends.get(name)).flatMap(QueuedEnd::cancelled);
     }
 
     /** Follows the last request in a name's queue. */
     void forgetEnd(String name) {
         if (ends.containsKey(name)) {
             ends.remove(name);
-            shard.stamped().forgetIfUnused(name);
         }
     }
 

@@ -239,7 +239,7 @@ record Shard(
 
     void free(String name) {
         vats.remove(name);
-        stamped().forgetIfUnused(name);
+        stamped().forget(name);
     }
 
     /** The result of the move or the end that a name's vat is in the middle of, if any. It has not settled. */

@@ -11,7 +11,7 @@ import java.util.Optional;
  * Keeps an {@code end} from ending a vat whose creation was sent after it, and has reached the shard first. Each has the
  * {@linkplain EndClock stamp} that it was given when it was sent.
  *
- * @param stamps by name: that of its vat's creation, if it had one. A cancelled vat's stays until an end has been told of that.
+ * @param stamps by name: that of its vat's creation, if it had one.
  */
 record StampedChanges(Table<String, Long> stamps, Shard shard)
         implements Calls.OfStampedChanges, Steps.OfStampedChanges {
@@ -53,23 +53,35 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
     /** It is at the head of its name's queue, so no other vat can get the name before it is done. */
     @Override
     public Promise<Void> unregisterStamped(String name, Reach reach, long stamp) {
-        if (isOvertaken(name, stamp)
+        boolean precedesCancelled =
+                precedes(stamp, shard.held().cancelledStamp(name).orElse(EndClock.NONE));
+        boolean precedesPresent = isOvertaken(name, stamp);
+        if (precedesPresent && !precedesCancelled && shard.held().takeCancellation(name)) {
+            return Promise.done();
+        }
+        if ((precedesCancelled || precedesPresent)
                 && (!shard.vats().containsKey(name) || shard.mayEnd(name, shard.listing(name, reach), reach))) {
             throw new Refusals.EndOvertaken(name);
         }
         return shard.unregisterBuilt(name, reach);
     }
 
-    void forgetIfUnused(String name) {
-        if (stamps.containsKey(name)
-                && !shard.vats().containsKey(name)
-                && !shard.held().hasCancellation(name)) {
+    void forget(String name) {
+        if (stamps.containsKey(name)) {
             stamps.remove(name);
         }
     }
 
     /** Whether the name's vat may have been ordered after an end with this stamp was sent. */
     boolean isOvertaken(String name, long stamp) {
-        return stamp != EndClock.NONE && stamp <= stamps.getOrDefault(name, EndClock.NONE);
+        return precedes(stamp, stampOf(name));
+    }
+
+    long stampOf(String name) {
+        return stamps.getOrDefault(name, EndClock.NONE);
+    }
+
+    private static boolean precedes(long endStamp, long creationStamp) {
+        return endStamp != EndClock.NONE && endStamp <= creationStamp;
     }
 }

@@ -414,6 +414,39 @@ class NamesAndOrderTest {
                 .containsExactly("EndOvertaken", "done");
     }
 
+    @Test
+    void anEndThatCancelsAPausedCreationSucceedsAndSparesTheNextOne() {
+        amend(new MetadataChange.Pause(account, true));
+        Clerk first = client.create(account, Clerk.class, Clerk.Saved.NEW);
+        world.run(SECOND);
+        drop(BANK, SHARD);
+        List<Promise<Void>> results = client.await(bank.endThenReopen(0, account, List.of(payer)));
+        world.run(SECOND);
+        world.heal();
+        world.run(Duration.ofSeconds(15));
+        amend(new MetadataChange.Pause(account, false));
+
+        assertThat(outcomeOf(Promise.of(first))).isEqualTo("VatEnded");
+        assertThat(results).map(this::outcomeOf).containsExactly("done", "done");
+        assertThat(client.await(client.lookup(account, Clerk.class).balance())).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "an end is dated only when its kernel takes it", withExceptions = AssertionError.class)
+    void anEndThatWaitsForItsClientsKernelSparesAVatThatIsCreatedSecondsLater() {
+        Client closer = clientOn(BANK);
+        closer.await(closer.lookup("bank", Clerk.class));
+        world.nodes().get(BANK).crash();
+        Promise<?> ended = closer.end(account);
+        world.run(Duration.ofSeconds(10));
+        client.await(client.create(account, Clerk.class, Clerk.Saved.NEW.onKernel(PAYER))
+                .deposit());
+
+        world.nodes().get(BANK).restart();
+
+        assertThat(outcomeOf(ended)).isEqualTo("EndOvertaken");
+    }
+
     /** Each client hears of the other's work only outside the cluster, and then through it. */
     @Test
     void anEndThatFollowsAnotherCallersCreationIsNeverRefused() {
