@@ -51,7 +51,7 @@ That was before creations raised the clock. Processor time was not measured. The
 | A packet, while no vat is created or ended | A test of its first byte, and once any has been, a lookup in a map |
 | An `end` | Each kernel that hears of it writes one row. Each link's next packets have nine more bytes, for about two round trips. |
 | A lookup | Its method's name is read once more. |
-| A creation | Eight bytes in two calls, and one row at its shard for as long as the vat lasts. About once a second, one costs what an `end` does. |
+| A creation | About a dozen bytes in two calls, and one row at its shard for as long as the vat lasts. About once a second, one costs what an `end` does. |
 
 It needs cluster version 7, and `EndClock.stamp` is the only branch: before that the clock stays zero, and so nothing has a stamp.
 
@@ -61,9 +61,7 @@ It needs cluster version 7, and `EndClock.stamp` is the only branch: before that
 - An `end` can still pass a creation, and fail with `NoSuchVat`. Stamps would make it safe to wait for creations that precede it inside the cluster. But a creation that is sent a second later, by a caller that has heard nothing, can have a lower stamp too.
   A waiting `end` would discard that vat, so it does not wait.
 - An unanswered `end` can end a vat that is ordered less than three seconds after it, if nothing in the cluster links the two.
-- A client's `end` is stamped only when its session's kernel takes it. An independent test froze that kernel's node, and an `end` then ended a vat that was created ten seconds after it was sent.
-  A lower stamp would not do, since the kernel may have heard the creation's clock by then, and must pass that in case the client has heard of the vat. So it needs a second comparison, of times.
-  A client's own clock cannot be trusted for that, so the request would have to carry the cluster's time as the client last heard it. That was not built.
+- A client's `end` can wait before its kernel stamps it, so a stamp also [says how long it waited](../bugs/clients-late-end-ended-a-vat.md). That adds a second to those three, and a client of 0.6.0 does not say.
 - An `end` from a kernel whose time is behind can be refused just after any other `end`. One number cannot say which end a creation follows.
 - The heir of an abandoned shard has lost its vats' stamps, so it [refuses the ends that waited for it](../bugs/an-end-outlived-its-shard.md).
 

@@ -45,8 +45,8 @@ public interface Directory {
     /**
      * Ends a vat: its state is discarded, references to its objects break, and its name becomes free. From cluster
      * version 7, it fails with {@code EndOvertaken} if it finds a vat whose creation it has led to through the cluster, or that was
-     * ordered three seconds or more after it by their kernels' times. It can end any other vat that has the name when it arrives.
-     * While kernels' times differ, it can also fail so for an older vat.
+     * ordered three seconds or more after it by their kernels' times, or four after a client's call. It can end any other vat
+     * that has the name when it arrives. While kernels' times differ, it can also fail so for an older vat.
      */
     Promise<Void> end(String name);
 }

@@ -1,8 +1,8 @@
 package dev.vatline.client;
 
+import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
-import dev.vatline.wire.Trace;
 import dev.vatline.wire.session.FromClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +27,17 @@ final class UnsavedRequests {
         default void finished() {}
     }
 
-    private record Entry(FromClient.Request request, long bytes, Fate fate) {}
+    private record Entry(FromClient.Request request, long takenMillis, long bytes, Fate fate) {
+        FromClient.Request dated(KernelTime time) {
+            for (Act act : request.acts()) {
+                if (act instanceof Act.Send send && Names.isHost(send.target())) {
+                    return new FromClient.Request(
+                            request.sequence(), request.acts(), request.once(), request.trace(), time.at(takenMillis));
+                }
+            }
+            return request;
+        }
+    }
 
     private record Watcher(long request, Consumer<Outcome.@Nullable Failure> then) {}
 
@@ -59,9 +69,11 @@ final class UnsavedRequests {
         return saved == last;
     }
 
-    void add(List<Act> acts, FromClient.@Nullable Once once, @Nullable Trace trace, long bytes, Fate fate) {
+    /** @param draft null for a request of the client's own, which calls no host */
+    void add(List<Act> acts, FromClient.@Nullable Once once, @Nullable Draft draft, long bytes, Fate fate) {
         unsavedBytes += bytes;
-        unsent.add(new Entry(new FromClient.Request(++last, acts, once, trace), bytes, fate));
+        var request = new FromClient.Request(++last, acts, once, draft == null ? null : draft.trace);
+        unsent.add(new Entry(request, draft == null ? 0 : draft.takenMillis, bytes, fate));
     }
 
     /** Runs {@code then} with null once every request so far is saved or refused, or with why that will never be. */
@@ -74,12 +86,12 @@ final class UnsavedRequests {
     }
 
     /** The requests for the next packet. */
-    List<FromClient> takePacket() {
+    List<FromClient> takePacket(KernelTime time) {
         List<FromClient> packet = new ArrayList<>();
         for (long bytes = 0; bytes < PACKET_BYTES && hasUnsent(); ) {
             Entry entry = unsent.remove();
             sent.add(entry);
-            packet.add(entry.request);
+            packet.add(entry.dated(time));
             bytes += entry.bytes;
         }
         return packet;

@@ -198,6 +198,8 @@ class FormatsTest {
                         5, acts, new FromClient.Once("key", PROMISE, new Fingerprint(-5, 6, true)), TRACE),
                 new FromClient.Request(5, List.of(), FromClient.Once.asking("key"), null),
                 new FromClient.Request(5, acts, new FromClient.Once("key", PROMISE, Fingerprint.of(open)), null),
+                new FromClient.Request(5, acts, null, TRACE, 1_800_000_000_000L),
+                new FromClient.AskTime(),
                 new FromClient.Acknowledge(6),
                 new FromClient.AskOpenKeys(),
                 new FromClient.AskDependents(TICKET),
@@ -216,6 +218,7 @@ class FormatsTest {
                 new ToClient.Saved(2),
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
+                new ToClient.Time(1_800_000_000_000L),
                 new ToClient.Dependents(TICKET, List.of(PROMISE)),
                 new ToClient.OpenKeys(List.of(-8L)),
                 new ToClient.Allowed(7)));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param grant what the client that sent it to a host may do
  * @param id of the chain's first message, from cluster version 5 on. Its sender saved it, so it outlasts a restore.
- * @param stamp of a request to create or end a vat, from cluster version 7 on, and otherwise zero
+ * @param stamp of a request to create or end a vat
  */
 public record Context(
         @Nullable Trace trace,
@@ -21,7 +21,7 @@ public record Context(
         @Nullable CallId id,
         @Nullable Requester requester,
         @Nullable Sender sender,
-        long stamp) {
+        Stamp stamp) {
     private static final int TRACED = 1;
     private static final int IDENTIFIED = 2;
     private static final int REQUESTED = 4;
@@ -29,13 +29,13 @@ public record Context(
     private static final int STAMPED = 16;
 
     public Context(@Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
-        this(trace, grant, charge, null, null, null, 0);
+        this(trace, grant, charge, null, null, null, Stamp.NONE);
     }
 
     /** For the rest of the chain, whose messages have the next serial numbers. */
     public Context ofRest(@Nullable Trace turn) {
         CallId next = id == null ? null : id.next();
-        return new Context(turn, grant, charge, next, requester, null, 0);
+        return new Context(turn, grant, charge, next, requester, null, Stamp.NONE);
     }
 
     void write(Encoder out) {
@@ -43,7 +43,7 @@ public record Context(
                 | (id == null ? 0 : IDENTIFIED)
                 | (requester == null ? 0 : REQUESTED)
                 | (sender == null ? 0 : SENT)
-                | (stamp == 0 ? 0 : STAMPED));
+                | (stamp.isNone() ? 0 : STAMPED));
         if (trace != null) {
             trace.write(out);
         }
@@ -56,8 +56,8 @@ public record Context(
         if (sender != null) {
             sender.write(out);
         }
-        if (stamp != 0) {
-            out.number(stamp);
+        if (!stamp.isNone()) {
+            out.number(stamp.clock()).number(stamp.waitedMillis());
         }
         out.optional(grant, (it, to) -> to.bytes(it)).optional(charge, Charge::write);
     }
@@ -68,7 +68,7 @@ public record Context(
         CallId id = (parts & IDENTIFIED) == 0 ? null : new CallId(in.number(), in.name());
         Requester requester = (parts & REQUESTED) == 0 ? null : Requester.read(in);
         Sender sender = (parts & SENT) == 0 ? null : Sender.read(in);
-        long stamp = (parts & STAMPED) == 0 ? 0 : in.amount();
+        Stamp stamp = (parts & STAMPED) == 0 ? Stamp.NONE : new Stamp(in.amount(), in.amount());
         return new Context(trace, in.optional(Decoder::bytes), in.optional(Charge::read), id, requester, sender, stamp);
     }
 }

@@ -3,6 +3,7 @@ package dev.vatline.kernel.link;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 
@@ -13,13 +14,10 @@ import dev.vatline.kernel.store.Store;
  * See journal/design/ends-and-creations.md.
  */
 public final class EndClock {
-    /** The stamp of a request that neither creates nor ends a vat, and of every request before cluster version 7. */
-    public static final long NONE = 0;
+    /** Its value before cluster version 7. */
+    static final long NONE = 0;
 
     private static final byte[] KEY = {Space.HEADER.code(), 'E'};
-
-    /** So a burst of ends does not run ahead of the time. */
-    private static final long TICKS_PER_MILLI = 1000;
 
     /** So a creation does not refuse a later end from a kernel whose time is behind by this much. */
     private static final long CREATION_LAG_MILLIS = 2000;
@@ -45,26 +43,26 @@ public final class EndClock {
     }
 
     /** The time puts it after the ends that were sent some seconds ago, and that this kernel has not heard of. */
-    public long stampCreation() {
+    public Stamp stampCreation(long waitedMillis) {
         long pastMillis = store.timeMillis() - CREATION_LAG_MILLIS;
-        return stamp((pastMillis - pastMillis % CREATION_STEP_MILLIS) * TICKS_PER_MILLI);
+        return stamp((pastMillis - pastMillis % CREATION_STEP_MILLIS) * Stamp.TICKS_PER_MILLI, waitedMillis);
     }
 
     /** The time puts it after the creations that its sender has heard of outside the cluster. */
-    public long stampEnd() {
-        return stamp(Math.max(value + 1, store.timeMillis() * TICKS_PER_MILLI));
+    public Stamp stampEnd(long waitedMillis) {
+        return stamp(Math.max(value + 1, store.timeMillis() * Stamp.TICKS_PER_MILLI), waitedMillis);
     }
 
     void hear(long peers) {
         advanceTo(Math.min(peers, MOST_HEARD));
     }
 
-    private long stamp(long least) {
+    private Stamp stamp(long least, long waitedMillis) {
         if (store.version() < Versions.V7) {
-            return NONE;
+            return Stamp.NONE;
         }
         advanceTo(least);
-        return value;
+        return new Stamp(value, waitedMillis);
     }
 
     private void advanceTo(long least) {

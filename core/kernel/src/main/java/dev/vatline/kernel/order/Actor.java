@@ -26,6 +26,9 @@ public final class Actor {
     /** The object whose timer has led to this turn, through steps alone, or {@link Names#NONE}. */
     public long timerObject = Names.NONE;
 
+    /** How long ago a client sent this request, if it has said. */
+    public long waitedMillis;
+
     private boolean isService;
     private boolean wasRefused;
     private boolean isAtLastSend;

@@ -12,6 +12,7 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
@@ -337,16 +338,16 @@ public final class Sending {
                 requesterOf(actor, through.name, messages),
                 Kin.takeSender(actor.vat(), direct),
                 Names.isHost(through.name) && !Names.isHost(actor.object())
-                        ? stamp(messages.getFirst())
-                        : EndClock.NONE);
+                        ? stamp(messages.getFirst(), actor.waitedMillis)
+                        : Stamp.NONE);
     }
 
     /** Its host could read the request too late, since its sender's later calls do not wait for that. */
-    private long stamp(Value request) {
+    private Stamp stamp(Value request, long waitedMillis) {
         return switch (changeIn.apply(request)) {
-            case NONE -> EndClock.NONE;
-            case CREATION -> endClock.stampCreation();
-            case END -> endClock.stampEnd();
+            case NONE -> Stamp.NONE;
+            case CREATION -> endClock.stampCreation(waitedMillis);
+            case END -> endClock.stampEnd(waitedMillis);
         };
     }
 

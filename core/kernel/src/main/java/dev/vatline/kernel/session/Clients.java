@@ -42,7 +42,7 @@ public final class Clients {
     private final boolean hasDirectory;
     private final Reports reports;
     private final Map<Long, Attachment> connections = new HashMap<>();
-    private final List<Output> farewells = new ArrayList<>();
+    private final List<Output> ownPackets = new ArrayList<>();
 
     public Clients(
             Store store, Sessions sessions, Events events, Requests requests, Reports reports, boolean hasDirectory) {
@@ -112,12 +112,12 @@ public final class Clients {
 
     /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        return farewells.isEmpty() ? reports.dueMillis() : 0;
+        return ownPackets.isEmpty() ? reports.dueMillis() : 0;
     }
 
     public void seal(List<Output> outputs, Pressure pressure) {
-        outputs.addAll(farewells);
-        farewells.clear();
+        outputs.addAll(ownPackets);
+        ownPackets.clear();
         reports.seal(outputs, pressure);
     }
 
@@ -164,6 +164,7 @@ public final class Clients {
                     attachment.openKeys = requests.openKeys(attachment.session);
                 }
             }
+            case FromClient.AskTime _ -> tell(attachment, new ToClient.Time(store.timeMillis()));
             case FromClient.Leave _ -> leave(attachment, Cause.LEFT, "the client has left", FAREWELL_BYTES);
         }
     }
@@ -177,7 +178,8 @@ public final class Clients {
         attachment.countedRequest = request.sequence();
         Outcome.Failure cut = requests.cut(session, request);
         if (cut == null) {
-            requests.run(session, attachment, request);
+            long waitedMillis = request.sentMillis() == 0 ? 0 : Math.max(0, store.timeMillis() - request.sentMillis());
+            requests.run(session, attachment, request, waitedMillis);
         } else {
             sessions.partings.remember(session, cut.message());
             leave(attachment, Cause.CUT, cut.message(), Long.MAX_VALUE);
@@ -187,7 +189,7 @@ public final class Clients {
     /** Ends an incarnation, after telling it exactly which of its requests were saved. */
     private void leave(Attachment attachment, Cause cause, String reason, long allowedBytes) {
         Session session = sessions.edit(attachment.session);
-        reports.report(attachment, session.savedRequest, 0, allowedBytes, farewells);
+        reports.report(attachment, session.savedRequest, 0, allowedBytes, ownPackets);
         end(attachment, cause, reason);
         sessions.leave(session);
     }
@@ -293,8 +295,12 @@ public final class Clients {
     }
 
     private void dismiss(Attachment attachment, ToClient... farewell) {
-        farewells.add(new Output.ForClient(attachment.connection, ToClient.encode(List.of(farewell))));
+        tell(attachment, farewell);
         detach(attachment);
+    }
+
+    private void tell(Attachment attachment, ToClient... messages) {
+        ownPackets.add(new Output.ForClient(attachment.connection, ToClient.encode(List.of(messages))));
     }
 
     private void detach(Attachment attachment) {

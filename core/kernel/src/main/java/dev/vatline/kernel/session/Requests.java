@@ -116,7 +116,7 @@ public final class Requests {
     }
 
     /** Runs a request, and charges its client. One that lacks memory has no effect, and sets {@link Attachment#awaitedHeapBytes}. */
-    void run(Session session, Attachment attachment, FromClient.Request request) {
+    void run(Session session, Attachment attachment, FromClient.Request request, long waitedMillis) {
         Principal principal = attachment.principal;
         Rights rights = new Rights(session, session.reach(request.acts().size()));
         long entryBytes = heapWaits.entryBytes(request.acts(), Outcome.Data.NOTHING, Names.NONE, rights);
@@ -128,6 +128,7 @@ public final class Requests {
             observer.acted(session.id, request.acts(), Outcome.Data.NOTHING);
         }
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
+        actor.waitedMillis = waitedMillis;
         FromClient.Once once = request.once();
         if (surroundings.carriesCaller(principal.name())) {
             actor.askedBy(new Requester(principal.name(), once == null ? null : once.key(), true, null));

@@ -5,6 +5,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Sender;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.LabelId;
 import dev.vatline.wire.Outcome;
@@ -63,13 +64,13 @@ public interface Delivery {
     }
 
     /** For a host alone: the {@linkplain dev.vatline.kernel.link.EndClock stamp} of a request to create or end a vat. */
-    default long stamp() {
-        return 0;
+    default Stamp stamp() {
+        return Stamp.NONE;
     }
 
     /** For a host alone: the highest such stamp that its kernel has given or heard of. */
-    default long latestStamp() {
-        return 0;
+    default Stamp latestStamp() {
+        return Stamp.NONE;
     }
 
     /** For a host alone: whether a request from its own kernel that may change a name waits at the gate. */

@@ -9,6 +9,7 @@ import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.order.Entry;
@@ -132,7 +133,7 @@ public final class Continuation {
                 Lineage.NONE,
                 steps,
                 Reply.NONE,
-                new Context(trace, null, null, null, requester, null, 0));
+                new Context(trace, null, null, null, requester, null, Stamp.NONE));
     }
 
     /** The messages of its chain after the first. */

@@ -7,6 +7,7 @@ import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Sender;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
@@ -370,13 +371,13 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
-    public long stamp() {
-        return context == null ? 0 : context.stamp();
+    public Stamp stamp() {
+        return context == null ? Stamp.NONE : context.stamp();
     }
 
     @Override
-    public long latestStamp() {
-        return turns.protocol.endClock.value();
+    public Stamp latestStamp() {
+        return new Stamp(turns.protocol.endClock.value(), 0);
     }
 
     @Override

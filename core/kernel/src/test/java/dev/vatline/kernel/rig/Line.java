@@ -124,7 +124,8 @@ public final class Line {
                 }
                 case ToClient.Saved(long saved) -> unsaved.removeIf(request -> request.sequence() <= saved);
                 case ToClient.Numbered(long number, Event event) -> handle(number, event);
-                case ToClient.Dependents _, ToClient.OpenKeys _ -> throw new AssertionError("it never asks");
+                case ToClient.Dependents _, ToClient.OpenKeys _, ToClient.Time _ ->
+                    throw new AssertionError("it never asks");
                 case ToClient.Allowed(long bytes) -> allowedBytes = bytes;
                 case ToClient.Preview _ -> throw new AssertionError("the rig wants no previews");
                 case ToClient.Displaced _ -> throw new AssertionError("the rig abandons no connection");

@@ -4,6 +4,7 @@ import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.runtime.program.RecordHistory;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.OldLanePage;
@@ -82,14 +83,14 @@ interface Calls {
                 Optional<Promise<Integer>> beside,
                 boolean isAdopted,
                 Optional<Asker> creator,
-                long stamp);
+                Stamp stamp);
 
-        Promise<Void> addServiceFor(Order order, Optional<Asker> creator, long stamp);
+        Promise<Void> addServiceFor(Order order, Optional<Asker> creator, Stamp stamp);
     }
 
     /** At the name's shard, from cluster version 7. */
     interface OfStampedChanges {
-        Promise<Void> unregisterFor(String name, Reach reach, long stamp);
+        Promise<Void> unregisterFor(String name, Reach reach, Stamp stamp);
     }
 
     /** From cluster version 7. */

@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.kernel.frame.Stamp;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,7 +17,7 @@ record DirectoryJob(
         Table<String, String> neighbours,
         Table<String, Remote> heldRoots,
         Table<String, HeldVats.QueuedEnd> queuedEnds,
-        Table<String, Long> creationStamps,
+        Table<String, Stamp> creationStamps,
         Table<String, Boolean> services,
         Table<String, Optional<Promise<Void>>> oldLanesJob) {
     static final List<Parts.Maker<?>> PARTS = List.of(

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Versions;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.runtime.Topology;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shard shard, Hosts hosts)
         implements Calls.OfHeldVats, Steps.OfHeldVats {
     /** @param cancelled the stamp of the last vat that has been cancelled, until an end is told of that */
-    record QueuedEnd(Promise<Void> result, Reach reach, long stamp, Optional<Long> cancelled) {}
+    record QueuedEnd(Promise<Void> result, Reach reach, Stamp stamp, Optional<Stamp> cancelled) {}
 
     /** How often a wait for a constructor looks whether a pause has met it. */
     static final Duration LOOK_EVERY = Duration.ofMillis(750);
@@ -106,7 +107,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
     }
 
     /** Notes an end that waits in its name's queue, so that it cancels any vat that is held ahead of it. */
-    Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach, long stamp) {
+    Promise<Void> noteEnd(String name, Promise<Void> result, Reach reach, Stamp stamp) {
         if (areKnown(hosts.topology())) {
             ends.put(name, new QueuedEnd(result, reach, stamp, cancelledStamp(name)));
             cancelIfEnded(name);
@@ -125,7 +126,7 @@ record HeldVats(Table<String, Remote> roots, Table<String, QueuedEnd> ends, Shar
     }
 
     /** Present if a vat has been cancelled, and no end has been told so yet. */
-    Optional<Long> cancelledStamp(String name) {
+    Optional<Stamp> cancelledStamp(String name) {
         return Optional.ofNullable(ends.get(name)).flatMap(QueuedEnd::cancelled);
     }
 

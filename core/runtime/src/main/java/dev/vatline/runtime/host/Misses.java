@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.values.directory.Order;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +61,7 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
             Optional<Promise<Integer>> beside,
             boolean isAdopted,
             Optional<Asker> creator,
-            long stamp) {
+            Stamp stamp) {
         if (isAdopted) {
             shard.requireAdopter(order);
         }
@@ -68,7 +69,7 @@ record Misses(Table<String, Line> lines, Shard shard, ServiceNames services, Cre
     }
 
     @Override
-    public Promise<Void> addServiceFor(Order order, Optional<Asker> creator, long stamp) {
+    public Promise<Void> addServiceFor(Order order, Optional<Asker> creator, Stamp stamp) {
         Remote root = shard.stamped().register(order, false, Reach.UNLIMITED, Optional.empty(), stamp);
         return endLine(order.name(), creator, services.noteOnceBuilt(order.name(), root));
     }

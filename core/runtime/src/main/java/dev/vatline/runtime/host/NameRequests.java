@@ -5,6 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.base.Versions;
 import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.runtime.Topology;
 import dev.vatline.values.directory.Order;
 import java.util.Optional;
@@ -77,7 +78,7 @@ interface NameRequests {
             return MissesJob.creations(new Parts(hosts)).passTo(order.name());
         }
 
-        private long stamp() {
+        private Stamp stamp() {
             return hosts.scope().delivery().stamp();
         }
 

@@ -6,7 +6,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.link.EndClock;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.runtime.service.Service;
 import dev.vatline.runtime.service.ServiceProgram;
 import dev.vatline.values.directory.Order;
@@ -34,7 +34,7 @@ record Shard(
         Table<String, String> neighbours,
         Table<String, Remote> heldRoots,
         Table<String, HeldVats.QueuedEnd> queuedEnds,
-        Table<String, Long> stamps,
+        Table<String, Stamp> stamps,
         Hosts hosts)
         implements Calls.OfShard, Steps.OfShard {
     /**
@@ -174,7 +174,7 @@ record Shard(
         return queueEnd(
                 name,
                 reach,
-                EndClock.NONE,
+                Stamp.NONE,
                 () -> unregisterBuilt(name, reach),
                 steps -> steps.unregisterBuilt(name, reach));
     }
@@ -182,7 +182,7 @@ record Shard(
     Promise<Void> queueEnd(
             String name,
             Reach reach,
-            long stamp,
+            Stamp stamp,
             Supplier<Promise<Void>> now,
             Function<HostSteps, Promise<Void>> later) {
         Remote ahead = ahead(name);

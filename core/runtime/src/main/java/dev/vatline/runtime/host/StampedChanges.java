@@ -3,19 +3,19 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.kernel.link.EndClock;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.values.directory.Order;
 import java.util.Optional;
 
 /**
  * Keeps an {@code end} from ending a vat whose creation was sent after it, and has reached the shard first. Each has the
- * {@linkplain EndClock stamp} that it was given when it was sent.
+ * {@linkplain Stamp stamp} that it was given when it was sent.
  *
  * @param stamps by name: that of its vat's creation, if it had one.
  */
-record StampedChanges(Table<String, Long> stamps, Shard shard)
+record StampedChanges(Table<String, Stamp> stamps, Shard shard)
         implements Calls.OfStampedChanges, Steps.OfStampedChanges {
-    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp) {
+    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, Stamp stamp) {
         return shard.inOrder(
                 order.name(),
                 () -> registerStamped(order, mayExist, reach, beside, stamp),
@@ -24,7 +24,7 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
 
     @Override
     public Remote registerStamped(
-            Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp) {
+            Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, Stamp stamp) {
         stampIfFree(order.name(), stamp);
         return shard.registerNow(order, mayExist, reach, beside);
     }
@@ -34,14 +34,14 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
         stampIfFree(name, shard.hosts().scope().delivery().latestStamp());
     }
 
-    private void stampIfFree(String name, long stamp) {
-        if (stamp != EndClock.NONE && !shard.vats().containsKey(name)) {
+    private void stampIfFree(String name, Stamp stamp) {
+        if (!stamp.isNone() && !shard.vats().containsKey(name)) {
             stamps.put(name, stamp);
         }
     }
 
     @Override
-    public Promise<Void> unregisterFor(String name, Reach reach, long stamp) {
+    public Promise<Void> unregisterFor(String name, Reach reach, Stamp stamp) {
         return shard.queueEnd(
                 name,
                 reach,
@@ -52,9 +52,9 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
 
     /** It is at the head of its name's queue, so no other vat can get the name before it is done. */
     @Override
-    public Promise<Void> unregisterStamped(String name, Reach reach, long stamp) {
+    public Promise<Void> unregisterStamped(String name, Reach reach, Stamp stamp) {
         boolean precedesCancelled =
-                precedes(stamp, shard.held().cancelledStamp(name).orElse(EndClock.NONE));
+                stamp.mayPrecede(shard.held().cancelledStamp(name).orElse(Stamp.NONE));
         boolean precedesPresent = isOvertaken(name, stamp);
         if (precedesPresent && !precedesCancelled && shard.held().takeCancellation(name)) {
             return Promise.done();
@@ -73,15 +73,11 @@ record StampedChanges(Table<String, Long> stamps, Shard shard)
     }
 
     /** Whether the name's vat may have been ordered after an end with this stamp was sent. */
-    boolean isOvertaken(String name, long stamp) {
-        return precedes(stamp, stampOf(name));
+    boolean isOvertaken(String name, Stamp stamp) {
+        return stamp.mayPrecede(stampOf(name));
     }
 
-    long stampOf(String name) {
-        return stamps.getOrDefault(name, EndClock.NONE);
-    }
-
-    private static boolean precedes(long endStamp, long creationStamp) {
-        return endStamp != EndClock.NONE && endStamp <= creationStamp;
+    Stamp stampOf(String name) {
+        return stamps.getOrDefault(name, Stamp.NONE);
     }
 }

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.service.OldLanePage;
 import dev.vatline.runtime.service.Service;
@@ -89,9 +90,9 @@ interface Steps {
     /** From cluster version 7. */
     interface OfStampedChanges {
         Remote registerStamped(
-                Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, long stamp);
+                Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside, Stamp stamp);
 
-        Promise<Void> unregisterStamped(String name, Reach reach, long stamp);
+        Promise<Void> unregisterStamped(String name, Reach reach, Stamp stamp);
     }
 
     interface OfServiceNames {

@@ -4,6 +4,7 @@ import dev.vatline.base.CallId;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Sender;
+import dev.vatline.kernel.frame.Stamp;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.TopicLog;
@@ -149,12 +150,12 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
-    public long stamp() {
+    public Stamp stamp() {
         return kernel.stamp();
     }
 
     @Override
-    public long latestStamp() {
+    public Stamp latestStamp() {
         return kernel.latestStamp();
     }
 

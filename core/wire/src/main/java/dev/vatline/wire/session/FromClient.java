@@ -46,12 +46,25 @@ public sealed interface FromClient {
     /**
      * One turn of the client. An incarnation numbers them from one, and sends again those that were not yet saved. Its
      * fresh names come from its {@linkplain Event.Lease leases}, and have higher serials than any earlier request's.
+     *
+     * @param sentMillis the kernel's {@linkplain ToClient.Time time} when the program made it, or zero. Only one that calls a host
+     *     needs it. From version 7.
      */
     record Request(
             long sequence,
             List<Act> acts,
             @Nullable Once once,
-            @Nullable Trace trace) implements FromClient {}
+            @Nullable Trace trace,
+            long sentMillis) implements FromClient {
+        public Request(long sequence, List<Act> acts, @Nullable Once once, @Nullable Trace trace) {
+            this(sequence, acts, once, trace, 0);
+        }
+
+        /** One that only reads a key sends nothing, and so has no date. */
+        private int tag() {
+            return once != null && once.onlyReads ? 6 : sentMillis == 0 ? 1 : 7;
+        }
+    }
 
     /**
      * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped. {@code result} then becomes
@@ -90,6 +103,9 @@ public sealed interface FromClient {
 
     /** Asks for the {@link ToClient.OpenKeys}, in the packet of its {@link Attach}. */
     record AskOpenKeys() implements FromClient {}
+
+    /** Asks for the {@link ToClient.Time}. From version 7. */
+    record AskTime() implements FromClient {}
 
     /** Ends this incarnation, and releases what it holds. A session that is not lasting ends with it. */
     record Leave() implements FromClient {}
@@ -134,8 +150,8 @@ public sealed interface FromClient {
                         .number(attach.eventsSeen)
                         .number(attach.ageMillis)
                         .flag(attach.isAskedAgain);
-            case Request request ->
-                out.tag(request.once != null && request.once.onlyReads ? 6 : 1)
+            case Request request -> {
+                out.tag(request.tag())
                         .number(request.sequence)
                         .list(request.acts, ClientActs::write)
                         .optional(
@@ -143,10 +159,15 @@ public sealed interface FromClient {
                                 (once, to) ->
                                         once.fingerprint.write(to.text(once.key).name(once.result)))
                         .optional(request.trace, Trace::write);
+                if (request.tag() == 7) {
+                    out.number(request.sentMillis);
+                }
+            }
             case Acknowledge(long event) -> out.tag(2).number(event);
             case Leave _ -> out.tag(3);
             case AskDependents(long call) -> out.tag(4).name(call);
             case AskOpenKeys _ -> out.tag(5);
+            case AskTime _ -> out.tag(8);
         }
     }
 
@@ -155,7 +176,7 @@ public sealed interface FromClient {
         int tag = in.tag();
         return switch (tag) {
             case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number(), in.number(), in.flag());
-            case 1, 6 ->
+            case 1, 6, 7 ->
                 new Request(
                         in.number(),
                         in.list(from -> {
@@ -163,11 +184,13 @@ public sealed interface FromClient {
                             return ClientActs.read(from);
                         }),
                         in.optional(from -> new Once(from.text(), from.name(), Fingerprint.read(from), tag == 6)),
-                        in.optional(Trace::read));
+                        in.optional(Trace::read),
+                        tag == 7 ? in.amount() : 0);
             case 2 -> new Acknowledge(in.number());
             case 3 -> new Leave();
             case 4 -> new AskDependents(in.name());
             case 5 -> new AskOpenKeys();
+            case 8 -> new AskTime();
             default -> throw Decoder.unknown("client message", tag);
         };
     }

@@ -77,6 +77,9 @@ public sealed interface ToClient {
         public static final int MOST = 1000;
     }
 
+    /** The kernel's time when it took an {@link FromClient.AskTime}. For one in the packet of an attach, it comes before {@link Attached}. */
+    record Time(long millis) implements ToClient {}
+
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
     }
@@ -109,6 +112,7 @@ public sealed interface ToClient {
             case Dependents(long call, List<Long> promises) ->
                 out.tag(7).name(call).list(promises, (promise, to) -> to.name(promise));
             case OpenKeys(List<Long> hashes) -> out.tag(8).list(hashes, (hash, to) -> to.number(hash));
+            case Time(long millis) -> out.tag(9).number(millis);
             case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
         }
     }
@@ -125,6 +129,7 @@ public sealed interface ToClient {
             case 6 -> new Preview(in.number(), readPreviewed(in));
             case 7 -> new Dependents(in.name(), in.list(Decoder::name));
             case 8 -> new OpenKeys(in.list(Decoder::number));
+            case 9 -> new Time(in.amount());
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }

@@ -432,7 +432,6 @@ class NamesAndOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an end is dated only when its kernel takes it", withExceptions = AssertionError.class)
     void anEndThatWaitsForItsClientsKernelSparesAVatThatIsCreatedSecondsLater() {
         Client closer = clientOn(BANK);
         closer.await(closer.lookup("bank", Clerk.class));

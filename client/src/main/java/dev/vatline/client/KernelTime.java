@@ -1,0 +1,57 @@
+package dev.vatline.client;
+
+import dev.vatline.base.Versions;
+import dev.vatline.platform.Loop;
+
+/**
+ * Dates requests by the time of the session's kernel, so that an {@code end} that is held up on its way there spares a later vat. An
+ * answer is old when it is heard, so a date errs toward too early, which is the safe side. The loop owns it.
+ */
+final class KernelTime {
+    private static final long ASK_EVERY_MILLIS = 10_000;
+
+    /** Two clocks drift apart by less than one part in this many. */
+    private static final long DRIFT_PARTS = 1000;
+
+    private final Loop loop;
+    private boolean canAsk;
+    private boolean isKnown;
+    private long askedMillis;
+    private long heardMillis;
+    private long offsetMillis;
+
+    KernelTime(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns whether to ask on this connection. The answer comes before any request can be sent. */
+    boolean connectionOpened(int version) {
+        canAsk = version >= Versions.V7;
+        isKnown = false;
+        askedMillis = loop.elapsedMillis();
+        return canAsk;
+    }
+
+    /** Whether a question should go along with the next packet. */
+    boolean takeQuestion() {
+        if (!canAsk || loop.elapsedMillis() - askedMillis < ASK_EVERY_MILLIS) {
+            return false;
+        }
+        askedMillis = loop.elapsedMillis();
+        return true;
+    }
+
+    /** An answer that was slow does not undo what a quicker one has shown. */
+    void heard(long kernelMillis) {
+        long nowMillis = loop.elapsedMillis();
+        long leastMillis = isKnown ? offsetMillis - (nowMillis - heardMillis) / DRIFT_PARTS : Long.MIN_VALUE;
+        offsetMillis = Math.max(kernelMillis - nowMillis, leastMillis);
+        heardMillis = nowMillis;
+        isKnown = true;
+    }
+
+    /** The kernel's time at a reading of {@link Loop#elapsedMillis}, or zero if it has not said. */
+    long at(long elapsedMillis) {
+        return isKnown ? Math.max(1, elapsedMillis + offsetMillis) : 0;
+    }
+}

@@ -1,0 +1,29 @@
+# A client's `end` that was held up before its kernel ended a later vat
+
+**Found by** an independent test, on real nodes. 0.6.0 does the same.
+
+**How it showed.** A session's kernel was frozen, and its client sent `end` for a free name. Ten seconds later that account was created through another region, and a deposit was confirmed. After the thaw the account was gone.
+
+**Cause.** An `end` got its [stamp](../design/ends-and-creations.md) when the session's kernel took it. A failover, a slowed client or a holder's rate can make that much later than the call.
+
+| Option | Against it |
+|---|---|
+| Refuse every `end` that arrives late | An ordinary `end` must work through a failover. |
+| The client says how long the request has waited | It may then wait in the frozen node's socket. |
+| Count from the node's welcome | One slow welcome, or a drifting clock, would misdate a whole connection's ends. |
+| Give a late `end` its date as its stamp | The client's own creation, just ahead of it and as late, has a higher stamp. Backdating that too would break its order after other ends. |
+| Compare the dates of an `end` and a creation | A vat that is made in a kernel whose time is an hour ahead could not be ended for an hour. |
+| **A stamp also says how long its request waited** | Chosen, and the only one built. |
+
+**Fix.** A client asks its kernel's time as it attaches, and beside a request if it has not asked for ten seconds (`KernelTime`). It dates each request that calls a host, and the kernel puts the wait into the stamp.
+The shard backdates an `end` by how much longer it waited than the creation did, less a second (`Stamp.mayPrecede`). So an `end` that waited under a second is judged as before, and no date can let an `end` through that was refused before.
+
+**Cost.** Six bytes in a client's request to a host, one or two in a stamp, and one small packet to an active client every ten seconds. It needs cluster version 7.
+
+**Left.**
+
+- The window for a client's `end` is up to four seconds, and not three.
+- A client of 0.6.0 dates nothing. An `end` through the web port is dated only once the node's own client has it.
+- A date is too early by as long as the kernel's answer took, or by as much as the client's clock has lost since. Beyond a second, that can refuse an `end` of a vat that is no older than the error. A repeat works.
+
+**Tests.** `LateEndsTest`, of which four cases failed before the fix, and `EndClockTest`.
