@@ -6,7 +6,7 @@
 
 **Cause.** A worker sent a heartbeat only once its last had been answered, and that answer was behind the download. While its first batch was on the way it sent none, since it had no calls yet.
 
-**Fix.** While an exchange is overdue and bytes keep coming, it sends heartbeats without waiting for their answers, up to ten minutes' worth. Doing so at all times would pile them up whenever a service is out of reach, so [otherwise it sends half a minute's worth](stalled-disk-silenced-a-worker.md).
+**Fix.** While an exchange is overdue and bytes keep coming, it sends heartbeats without waiting for their answers, up to ten minutes' worth. Doing so at all times would pile them up whenever a service is out of reach.
 
 A second test found that heartbeats still waited, with all other requests, while the client asked whether the kernel still had a callback that it was passing again. Now they pass that wait.
 

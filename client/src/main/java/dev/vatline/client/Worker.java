@@ -41,11 +41,8 @@ public final class Worker {
     /** Less than this holds up no heartbeat for long, even on a slow link. */
     private static final int UPLOAD_BYTES = 16 << 10;
 
-    /** A service that is out of reach gets all of them later. The last one asks it to excuse the silence that follows. */
-    private static final int MOST_UNANSWERED_BEATS = 120;
-
-    /** Enough for ten minutes. */
-    private static final int MOST_BEATS_BEHIND_A_DOWNLOAD = 2400;
+    /** Enough for ten minutes behind a download. A service that is out of reach gets all of them later. */
+    private static final int MOST_UNANSWERED_BEATS = 2400;
 
     /** The service needs only one call that it still counts as this worker's. */
     private static final int MOST_VOUCHED_FOR = 64;
@@ -286,7 +283,7 @@ public final class Worker {
     }
 
     private Promise<Batch> send(List<Report> reports, int room) {
-        caller.isHeartbeat = reports.isEmpty() || Notice.FALLS_SILENT.isIn(reports);
+        caller.isHeartbeat = reports.isEmpty();
         try {
             return Objects.requireNonNull(desk)
                     .exchange(
@@ -380,13 +377,11 @@ public final class Worker {
             exchangeIfDue();
         } else if (!isExchanging) {
             exchangeSoon();
-        } else if (unansweredBeats < (isDownloading ? MOST_BEATS_BEHIND_A_DOWNLOAD : MOST_UNANSWERED_BEATS)) {
+        } else if (isDownloading ? unansweredBeats < MOST_UNANSWERED_BEATS : unansweredBeats == 0 && !isIdle()) {
             // The exchange may be waiting behind the program's own calls. Or its answer, which may have jobs, is behind
-            // a download or a slow commit, and the service goes on counting silence.
+            // a download.
             unansweredBeats++;
-            List<Report> notices =
-                    unansweredBeats < MOST_UNANSWERED_BEATS ? List.of() : List.of(Notice.FALLS_SILENT.about(1));
-            ask(() -> send(notices, 0), answer -> {
+            ask(() -> send(List.of(), 0), answer -> {
                 unansweredBeats--;
                 take(answer.get());
             });

@@ -56,6 +56,11 @@ public interface Pressure {
         return 0;
     }
 
+    /** How long the oldest sealed batch has waited for its commit, or zero if none does. */
+    default long committingNanos() {
+        return 0;
+    }
+
     /** Whether a commit takes so long that clients should be sent what is certain before it. */
     default boolean wantsPreviews() {
         return false;

@@ -1,6 +1,8 @@
 package dev.vatline.kernel.flow;
 
 import dev.vatline.kernel.Output;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -31,11 +33,14 @@ public final class Gathering {
     private static final int BEHIND_PARTS = 5;
 
     private final Cadence cadence = new Cadence();
+
+    /** When each batch that has yet to commit was sealed. */
+    private final Deque<Long> committing = new ArrayDeque<>();
+
     private long sealedNanos;
     private long sealedLoopNanos;
     private long interruptedNanos;
     private long busyNanos;
-    private int committing;
     private boolean isPopular;
 
     /** Follows a seal. {@code loopNanos} is a clock that runs while the kernel's loop is busy. */
@@ -47,7 +52,7 @@ public final class Gathering {
         interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
         isPopular = packets >= POPULAR_PACKETS;
-        committing++;
+        committing.add(nowNanos);
     }
 
     /** Notes time for which commits, packets or other work have kept the kernel from a backlog. */
@@ -66,11 +71,16 @@ public final class Gathering {
     }
 
     public void committed() {
-        committing--;
+        committing.remove();
     }
 
     public boolean isCommitting() {
-        return committing > 0;
+        return !committing.isEmpty();
+    }
+
+    /** As {@link Pressure#committingNanos}. */
+    public long committingNanos(long nowNanos) {
+        return isCommitting() ? nowNanos - committing.element() : 0;
     }
 
     /**
@@ -92,6 +102,6 @@ public final class Gathering {
         if (busyNanos > 0 || isPopular) {
             return isCommitting() ? COMMIT_NANOS : busyNanos;
         }
-        return committing >= EAGER_COMMITS ? QUIET_NANOS : 0;
+        return committing.size() >= EAGER_COMMITS ? QUIET_NANOS : 0;
     }
 }

@@ -73,6 +73,11 @@ public interface Delivery {
         return Stamp.NONE;
     }
 
+    /** For a service alone: how long its kernel's oldest sealed batch has waited for its commit, or zero if none does. */
+    default long committingMillis() {
+        return 0;
+    }
+
     /** For a host alone: whether a request from its own kernel that may change a name waits at the gate. */
     default boolean isChangeAtGate(String name) {
         return false;

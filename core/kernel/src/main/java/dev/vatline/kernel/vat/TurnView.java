@@ -381,6 +381,11 @@ abstract sealed class TurnView implements Delivery, Rules.Rights permits TurnAtt
     }
 
     @Override
+    public long committingMillis() {
+        return turns.diskWaits.pressure.committingNanos() / 1_000_000;
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return turns.protocol.namedRequests.isChangeWaiting(name);
     }

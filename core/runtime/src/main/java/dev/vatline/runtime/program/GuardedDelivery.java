@@ -160,6 +160,16 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public long committingMillis() {
+        return kernel.committingMillis();
+    }
+
+    @Override
+    public void whenSaved(Runnable action) {
+        kernel.whenSaved(action);
+    }
+
+    @Override
     public boolean isChangeAtGate(String name) {
         return read(() -> kernel.isChangeAtGate(name));
     }

@@ -408,7 +408,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
         int most = Math.min(room, freePlaces());
         List<Job> jobs = handOut(worker, onlyReads ? readyBatches(most) : nextReady(most), onlyReads || posts);
         if (isAnyAttemptRunning()) {
-            silentTicks.put(worker, Notice.FALLS_SILENT.isIn(reports) ? -excusedTicks() : 0);
+            silentTicks.put(worker, 0);
             if (!ticksQuickly) {
                 tickAfter(TICK_MILLIS);
             }
@@ -418,11 +418,6 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             return Promise.of(new Batch(policy, jobs, Optional.empty()));
         }
         return Promise.of(new Batch(policy, jobs, Optional.of(promiseOfWork())));
-    }
-
-    /** Ticks run ahead of commits, so they go on while a worker's answers wait. Its attempts have their whole time. */
-    private int excusedTicks() {
-        return (int) Math.min(policy.timeout().toMillis() / TICK_MILLIS, Integer.MAX_VALUE);
     }
 
     private Promise<Void> promiseOfWork() {
@@ -472,7 +467,7 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
 
     @Override
     public void tick() {
-        if (!isHeld()) {
+        if (!isHeld() && ServiceProgram.countsTick(vatName())) {
             countSilence();
         }
         if (unreviewed > 0) {
@@ -639,9 +634,9 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
             }
             case IS_ALIVE -> {
                 Optional.ofNullable(running.get(number)).map(Head::worker).ifPresent(workers::add);
-                workers.forEach(holder -> silentTicks.merge(holder, 0, Math::min));
+                workers.forEach(holder -> silentTicks.put(holder, 0));
             }
-            case ONLY_READS, FALLS_SILENT -> {}
+            case ONLY_READS -> {}
             case HAS_ENDED -> {
                 if (workers.remove(Long.valueOf(worker))) {
                     setOverruns(number, workers);

@@ -94,6 +94,9 @@ public final class ServiceProgram {
     private final Posting posting;
     private final Map<String, Heard> busy = new TreeMap<>();
 
+    /** When each busy service last counted its workers' silence. */
+    private final Map<String, Long> countedMillis = new TreeMap<>();
+
     public ServiceProgram(Topology topology, int valueBytes, Posting posting) {
         this.topology = topology;
         this.valueBytes = valueBytes;
@@ -133,6 +136,7 @@ public final class ServiceProgram {
 
     public List<Unanswered> unanswered(long nowMillis, LongPredicate isHere) {
         busy.values().removeIf(heard -> nowMillis - heard.atMillis > FRESH_MILLIS || !isHere.test(heard.root));
+        countedMillis.keySet().retainAll(busy.keySet());
         return busy.values().stream().map(heard -> heard.asOf(nowMillis)).toList();
     }
 
@@ -162,6 +166,21 @@ public final class ServiceProgram {
 
     static boolean holdsPosts() {
         return RUNNING.get().program.posting.isHeld();
+    }
+
+    /**
+     * Whether this tick counts toward workers' silence. Ticks run ahead of commits, while heartbeats and their answers wait for those.
+     * So one counts only once all that was sealed before the last such has committed.
+     */
+    static boolean countsTick(String service) {
+        Map<String, Long> counted = RUNNING.get().program.countedMillis;
+        Delivery delivery = scope().delivery();
+        long nowMillis = delivery.timeMillis();
+        if (nowMillis - delivery.committingMillis() < counted.getOrDefault(service, 0L)) {
+            return false;
+        }
+        delivery.whenSaved(() -> counted.put(service, nowMillis));
+        return true;
     }
 
     static void publish(ServiceInfo info) {

@@ -66,9 +66,7 @@ public interface WorkerDesk extends Remote {
         /** The worker that has the call is alive, though its own connection is full. */
         IS_ALIVE,
         /** The worker takes only the batches of topics. This is about no call. */
-        ONLY_READS,
-        /** So many heartbeats are unanswered that the worker may send no more until one is. This is about no call. */
-        FALLS_SILENT;
+        ONLY_READS;
 
         public Report about(long number) {
             return new Report(-number, null, null, new Failure(Failure.Certainty.UNKNOWN, name(), "", ""), false);

@@ -190,6 +190,11 @@ final class LoopPressure implements Pressure {
     }
 
     @Override
+    public long committingNanos() {
+        return gathering.committingNanos(nanos());
+    }
+
+    @Override
     public boolean wantsPreviews() {
         return leadership.isSpread();
     }
