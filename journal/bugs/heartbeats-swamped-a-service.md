@@ -9,5 +9,6 @@ With 400 workers it served about 9 calls a second for all of the 90 s watched, a
 Reports and requests for work waited behind the pile, and new heartbeats came while it drained.
 
 **Fix.** That change is undone, so a worker again has at most one heartbeat unanswered, except behind a download. Spacing the heartbeats out was not built: six ticks allow little spacing, and the service now covers the stall itself.
+The same case then served 145 calls a second before a pause of 25 s, and 133 in the 30 s after it (one run).
 
 **Test.** `StalledDisksTest.heartbeatsDoNotPileUpAtAPausedService`
