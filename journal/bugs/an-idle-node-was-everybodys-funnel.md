@@ -17,6 +17,8 @@ So all leaders refused, and a node that led nothing accepted its whole region. T
 
 **Test.** In `SharedFunnelTest`, five of a region's six nodes are equally crowded. The sixth relayed for all five, and now relays for at most two. A lease ends two seconds after its last renewal.
 
+**Left.** A second reader notes that a lease counts one share of a crowd, though a sole funnel relays all of it. So a region's only idle node can still take several crowds, such as four of 12,000 packets a second. The request would have to say how many funnels its sender has.
+
 ## On machines
 
 The question for a cluster of that size: is this the whole regression, and what does running ahead cost once the storm is gone? A smaller cluster cannot say, since the storm grows with the region, and the cause was shown only in the simulator.

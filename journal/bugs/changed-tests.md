@@ -851,7 +851,7 @@ It now puts both sessions on kernel 1. The calls, the room, the waits, the seed 
 and here it stalled a kernel on their way for six. Once they had arrived, they took turns as promised. The first guess was that a move of the service held them, and waiting for the moves changed nothing.
 The check now waits until the service has the calls. Its seeds, faults and assertion are the same, and it still fails without `CallerRounds.attribute`.
 
-## A catch-up that has become slower, and is open
+## A catch-up that had become slower
 
 `BusyClusterTest` gives a busy cluster 18 s to work off a cut of 15 s, after which no kernel may have 100 steps waiting. Seed 6 now has 104, and 30 a second later. This is the product's fault, and is not fixed.
 
@@ -865,3 +865,10 @@ The suspect is [the wait that backlogs pass back to timers](backlogs-did-not-rea
 Seed 6 is now a test of its own, with the same limits, and is expected to fail.
 
 An independent reading, by a model, found both weaker. A call's way to the shared service is no longer bounded by two seconds, so a real delay there would pass. And once seed 6 has failed, its payments are not checked.
+
+That slowdown has since been [fixed](a-backlog-held-timers-that-fed-nothing.md), and seed 6 passes with its limits unchanged.
+
+## A compaction's test with another workload
+
+`RocksCheckpointTest.aFewLargeWrites*` was expected to fail with three writes of 53 MB. It passes now with two of 80 MB, and the same limit. Three passed too, at 50 MB, but the third write can race a slow compaction.
+An independent reading, by a model, found that this is not the same case, and that no test has three writes now. A new expected failure, `writesThatHaveOutrun*`, has the race's worst outcome.

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A desk's timers wait for a worker with a long job, but for no longer than they have cause to. */
 class SlowedTimersTest {
@@ -30,6 +31,9 @@ class SlowedTimersTest {
 
         /** As {@link #watch}, but each timer leaves its calls to a step of a new object. */
         void watchThroughErrands(Sink worker);
+
+        /** As {@link #watch}, but each timer leaves its calls to a short timer of a new object. */
+        void watchThroughDelays(Sink worker);
 
         /** Sets a timer that sends nothing, and counts only if it is the next in order. */
         void remind(Instant time, int number);
@@ -55,6 +59,8 @@ class SlowedTimersTest {
         void expire();
 
         void sendErrand(Sink worker);
+
+        void sendDelay(Sink worker);
 
         void note(int number);
     }
@@ -109,6 +115,22 @@ class SlowedTimersTest {
             fired++;
             new Clerk().serve(worker);
             watchThroughErrands(worker);
+        }
+
+        @Override
+        public void watchThroughDelays(Sink worker) {
+            after(Duration.ofSeconds(1)).sendDelay(worker);
+        }
+
+        @Override
+        public void sendDelay(Sink worker) {
+            fired++;
+            new Clerk().forwardSoon(worker);
+            watchThroughDelays(worker);
+        }
+
+        private void forwardSoon(Sink worker) {
+            after(Duration.ofMillis(10)).forward(worker);
         }
 
         @Override
@@ -204,6 +226,19 @@ class SlowedTimersTest {
         startJob(World.plan().nodesPerRegion(1).replicas(1));
 
         desk.watchThroughErrands(worker);
+        world.run(Duration.ofSeconds(8));
+
+        assertThat(firedIn(Duration.ofSeconds(20))).isBetween(1, 6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the new object's timers are held, and it sets no more",
+            withExceptions = AssertionError.class)
+    void aTimerIsSlowedForTheTimersThatItLeadsTo() {
+        startJob(World.plan().nodesPerRegion(1).replicas(1));
+
+        desk.watchThroughDelays(worker);
         world.run(Duration.ofSeconds(8));
 
         assertThat(firedIn(Duration.ofSeconds(20))).isBetween(1, 6);
