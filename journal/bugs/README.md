@@ -14,7 +14,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [The log, elections and disks](#the-log-elections-and-disks) | 25 |
 | [Old and empty folders, and founding](#old-and-empty-folders-and-founding) | 28 |
 | [Overrides](#overrides) | 16 |
-| [The map, placement and drains](#the-map-placement-and-drains) | 34 |
+| [The map, placement and drains](#the-map-placement-and-drains) | 36 |
 | [Links between nodes](#links-between-nodes) | 8 |
 | [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 24 |
 | [Abandoning kernels](#abandoning-kernels) | 51 |
@@ -25,9 +25,9 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Upgrades and rollbacks of programs](#upgrades-and-rollbacks-of-programs) | 66 |
 | [Idempotency keys and `once`](#idempotency-keys-and-once) | 45 |
 | [Sessions and the Java client](#sessions-and-the-java-client) | 28 |
-| [Services, lanes and workers](#services-lanes-and-workers) | 43 |
+| [Services, lanes and workers](#services-lanes-and-workers) | 44 |
 | [The web port and JavaScript](#the-web-port-and-javascript) | 29 |
-| [The directory](#the-directory) | 8 |
+| [The directory](#the-directory) | 9 |
 | [Backups, exports and feeds](#backups-exports-and-feeds) | 44 |
 | [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 33 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
@@ -247,6 +247,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A node whose disk had failed could not be drained](failed-disk-could-not-be-drained.md)
 - [A region with two of the map's replicas could not be drained](region-with-two-keepers-never-drained.md)
 - [A starved leader with heavy turns was never relieved](heavy-turns-never-counted-as-behind.md)
+- [A starved leader's lead went to a worse machine](lead-went-to-a-worse-machine.md)
 - [A starved machine kept its lead, however far behind it was](starved-leaders-that-timers-missed.md)
 - [After a power loss, the first node to be cleared took other nodes' leads](first-cleared-node-took-every-lead.md)
 - [After an outage, one cut link froze the map](cut-link-froze-the-map.md)
@@ -266,6 +267,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Two moves at once gave one zone a kernel's majority](two-moves-gave-one-zone-a-majority.md)
 - [Under `spread`, a kernel that was kept stayed in its heir's region](kept-kernel-stayed-abroad.md)
 - [Under `spread`, a region could never be drained](spread-region-never-drained.md)
+- [With six replicas, the lead went back to a starved machine, and then stayed abroad](lead-returned-to-a-starved-machine.md)
 - [With two regions, a copy that was not saved confirmed a change of the map](unsaved-copy-confirmed-a-change.md)
 
 ## Links between nodes
@@ -642,6 +644,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [Planned changes threw away the answers of posts under way](planned-stop-dropped-posts.md)
 - [Posts tried only the first address of a host name](posts-tried-one-address.md)
 - [With a small heap, two calls stopped a service, and one answer ended every worker](large-values-stopped-a-service.md)
+- [Workers' heartbeats swamped their service after a pause](heartbeats-swamped-a-service.md)
 
 ## The web port and JavaScript
 
@@ -677,6 +680,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## The directory
 
+- [A client's `end` that was held up before its kernel ended a later vat](clients-late-end-ended-a-vat.md)
 - [A lookup passed the creation that caused it](lookup-passed-its-create.md)
 - [A payment by name passed the creation of its account](a-payment-by-name-passed-the-creation.md)
 - [A vat's name led to the wrong object](wrong-first-object.md)
