@@ -126,3 +126,20 @@ The dense peak in the safe configuration ran in turn on a quiet machine, three t
 ## Faults beside 0.6.0
 
 The question for 30 machines: the faults above took longer than 0.6.0's had on another cluster. Is that the cluster or the build? One machine cannot say, since it has no power to cut and no separate disks.
+
+4e494aa4c and then 5aeaba948 took the same faults at the same times on one cluster, under the whole peak, with the defaults and a balancer that could move vats. Each is one run. Calm chains took 0.8 s in both, and all 97,769,287 and 101,753,590 calls were right.
+
+| Fault | 5aeaba948 | 4e494aa4c | Target |
+|---|---|---|---|
+| One disk does 40 operations and 3 MiB a second: the worst chain | 2.4 s | 3.1 s | 2 s |
+| A region is cut off for 20 s: the worst chain that began outside it | 27 s | 7.6 s | 3 s |
+| Every machine loses power: the worst chain | 56 s | 26 s | |
+| Usual times are back after | 65 s | 35 s, but then see below | 25 s |
+| One machine loses power for good: the worst chain | 4.0 s | **9.8 s** | 2 s |
+
+So the 17 s of the earlier cut was no regression. Two results are still bad, and both are leads that reached a starved machine.
+
+- 40 s after the power cut, a lead was moved to a machine that lost a third of its time. Chains took up to 17 s until the balancer had copied the kernel to another, 12 s later, and were usual again 65 s after the cut.
+- The lost machine's kernel had a new leader in 1.4 s. That machine lost 41% of its time, fell behind, and handed over six seconds later, so the kernel started cold twice. Whether 0.6.0's successor was as starved was not recorded.
+
+That build did not yet [ask for an idle core](../bugs/lead-went-to-a-worse-machine.md) before a handover. An election after a loss still does not. Six replicas were not run through these faults.
