@@ -2,6 +2,7 @@ package dev.vatline.kernel.frame;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
 
 /**
@@ -14,7 +15,7 @@ import dev.vatline.base.Names;
  * @param ran whether the watched promise is the result of a call that ran, so that no failure may say otherwise
  * @param via the promises that it has come through
  * @param isSole whether it is for a result that has no place, so that nothing but its answer will tell of a failure
- * @param times how many ignored results it stands for, if it watches for the operator.
+ * @param times how many ignored results it stands for, if it watches for the operator. A {@linkplain #isWitness witness} stands for none.
  */
 public record Watcher(
         int kernel, long holder, long ticket, long carrier, boolean ran, long[] via, boolean isSole, long times) {
@@ -36,6 +37,15 @@ public record Watcher(
     /** For a vat or a place in the kernel that made its name. */
     public static Watcher of(int kernel, long holder, long ticket) {
         return new Watcher(kernel, holder, ticket, Names.NONE, false, Via.NONE, false);
+    }
+
+    public static Watcher witness(int kernel, long vat, long ticket) {
+        return new Watcher(kernel, vat, ticket, Names.NONE, false, Via.NONE, false, 0);
+    }
+
+    /** Whether it watches for a story. It wants nothing, and is answered with a note, which holds nothing and is never a failure. */
+    public boolean isWitness() {
+        return times == 0;
     }
 
     public Watcher sole() {
@@ -75,15 +85,11 @@ public record Watcher(
         long holder = in.name();
         long ticket = in.name();
         long carrier = in.name();
-        long flags = in.amount();
-        return new Watcher(
-                kernel,
-                holder,
-                ticket,
-                carrier,
-                (flags & RAN) != 0,
-                in.names(),
-                (flags & SOLE) != 0,
-                1 + flags / ONCE_MORE);
+        long flags = in.number();
+        long times = 1 + Math.floorDiv(flags, ONCE_MORE);
+        if (times < 0) {
+            throw new MalformedException("a watcher stands for " + times + " results");
+        }
+        return new Watcher(kernel, holder, ticket, carrier, (flags & RAN) != 0, in.names(), (flags & SOLE) != 0, times);
     }
 }

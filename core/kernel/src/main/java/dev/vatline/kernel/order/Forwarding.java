@@ -226,6 +226,9 @@ public record Forwarding(
             }
             Frame onward = new Frame.Watch(next.name, false, watcher);
             handles.emit(next, watcher.isProbe() ? Handles.Order.LAZY : Handles.Order.ASIDE, onward);
+        } else if (watcher.isWitness() && !isTooLong) {
+            replies.tellWitness(
+                    watcher, next != null ? new Outcome.Reference(next.name) : Objects.requireNonNull(place.value));
         } else if (!watcher.isProbe()) {
             replies.answer(
                     watcher,

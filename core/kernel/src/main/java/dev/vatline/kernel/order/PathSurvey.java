@@ -161,7 +161,11 @@ final class PathSurvey {
             answer(watcher.holder(), watcher.ticket());
         }
         hasLostHostWaiting |= isLost && Names.isSystemVat(watcher.holder());
-        if (isLost && watcher.holder() != Names.NONE && !Names.isPromise(watcher.holder()) && !watcher.isSole()) {
+        if (isLost
+                && watcher.holder() != Names.NONE
+                && !Names.isPromise(watcher.holder())
+                && !watcher.isSole()
+                && !watcher.isWitness()) {
             callers.add(watcher.holder());
         }
     }

@@ -317,6 +317,14 @@ public final class Places {
         }
     }
 
+    /** Whether an unresolved place's outcome would reach nobody but witnesses, if any. */
+    boolean isOnlyWitnessed(Place place) {
+        return !place.isResolved()
+                && place.count <= 0
+                && place.held.isEmpty()
+                && watchers.allMatch(place.watchers, Watcher::isWitness);
+    }
+
     /** Removes a place that is unresolved, if nobody will ever want its outcome. Returns whether it is gone. */
     boolean removeIfUnwanted(long promise) {
         Place place = places.peek(promise, 0);

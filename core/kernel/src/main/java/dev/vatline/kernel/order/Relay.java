@@ -134,7 +134,7 @@ public record Relay(
         Watcher watcher = wanted.watcher() == null ? null : wanted.watcher().past(isTailCall);
         Reply onward =
                 wanted.place() == Names.NONE ? Reply.to(watcher) : onward(draft.through, wanted, watcher, isTailCall);
-        long position = post(draft, onward.withWitnesses(earlier.witnesses()));
+        long position = post(draft, onward.withWitnesses(wanted.witnesses()));
         if (position == Position.NONE) {
             replies.fail(
                     wanted,

@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Fence;
@@ -17,7 +18,11 @@ import dev.vatline.kernel.store.RestoredSessions;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.TurnNote;
+import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,18 +43,32 @@ public record Replies(
         TracedCalls traced,
         Supplier<FailureList> failures,
         BooleanSupplier isRestored) {
-    /** The same reply, or an unwanted one if everyone who held its place has let it go. It has no watcher if the caller has. */
+    /**
+     * The same reply, or an unwanted one if everyone who held its place has let it go. That one has the place's witnesses too, so it must
+     * be used from then on. It has no watcher if the caller has let go.
+     */
     public Reply stillWanted(Reply reply) {
         if (reply.place() == Names.NONE) {
             return reply;
         }
         Place place = places.peek(reply.place());
-        if (place == null || places.removeIfUnwanted(reply.place())) {
-            return Reply.NONE.withWitnesses(reply.witnesses());
+        if (place == null || places.isOnlyWitnessed(place)) {
+            return Reply.NONE.withWitnesses(giveUpPlace(reply));
         }
         return reply.watcher() != null && reply.watcher().ticket() == place.cancelledTicket
                 ? new Reply(reply.place(), reply.isHidden(), reply.tailCalls(), null, reply.witnesses())
                 : reply;
+    }
+
+    /** Removes the place of a reply that nobody wants, and returns the witnesses of both. */
+    private List<Watcher> giveUpPlace(Reply reply) {
+        List<Watcher> witnesses = new ArrayList<>(reply.witnesses());
+        Place place = places.edit(reply.place());
+        while (place != null && !place.watchers.isEmpty()) {
+            witnesses.add(Objects.requireNonNull(places.watchers.pop(place.watchers)));
+        }
+        places.removeIfUnwanted(reply.place());
+        return List.copyOf(witnesses);
     }
 
     /** Ends a call that will never be delivered. */
@@ -112,7 +131,7 @@ public record Replies(
         if (!wanted.isWanted()) {
             failures.get().add(vat, failure, 1);
         }
-        tellWitnesses(reply, failure);
+        tellWitnesses(wanted, failure);
         if (wanted.watcher() != null) {
             answer(wanted.watcher(), _ -> toWatcher);
         }
@@ -124,8 +143,13 @@ public record Replies(
     /** For a call whose failure is listed by other means. */
     public void tellWitnesses(Reply reply, Outcome.Failure failure) {
         for (Watcher witness : reply.witnesses()) {
-            answer(witness, _ -> Answer.of(failure));
+            tellWitness(witness, failure);
         }
+    }
+
+    /** Nothing is packed for a witness, since a copy of a reference would hold it, and count as a look. */
+    void tellWitness(Watcher witness, Outcome outcome) {
+        answer(witness, _ -> new Answer(outcome, List.of(), Via.NONE));
     }
 
     /** Gives a watcher an outcome in terms of a vat's c-list, or sends it on if that is a promise. */
@@ -133,6 +157,8 @@ public record Replies(
         if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
             Frame watch = new Frame.Watch(name, false, watcher.past(ran));
             handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
+        } else if (watcher.isWitness()) {
+            tellWitness(watcher, known.outcome());
         } else {
             answer(watcher, carrier -> packing.answer(vat, known, carrier));
         }
@@ -157,8 +183,8 @@ public record Replies(
         if (watcher != null) {
             tell(watcher, vat, known, ran);
         }
-        for (int i = 0; i < reply.witnesses().size(); i++) {
-            tell(reply.witnesses().get(i), vat, known, ran);
+        for (int i = 0; i < wanted.witnesses().size(); i++) {
+            tell(wanted.witnesses().get(i), vat, known, ran);
         }
         if (wanted.place() != Names.NONE) {
             Resolution resolution = resolution(vat, known);
@@ -192,7 +218,7 @@ public record Replies(
             return;
         }
         place.ran = true;
-        if (place.isUnwanted()) {
+        if (places.isOnlyWitnessed(place)) {
             places.watch(place, operator(owner));
         }
     }
@@ -258,6 +284,11 @@ public record Replies(
         }
         if (watcher.isSole() && answer.outcome() instanceof Outcome.Failure failure) {
             answer = Answer.sole(failure);
+        }
+        if (watcher.isWitness()) {
+            byte[] note = TurnNote.ofOutcome(Names.beside(watcher.ticket(), 0, Names.Kind.OBJECT), answer.outcome())
+                    .encode();
+            answer = new Answer(new Outcome.Data(new Value(note, Value.EMPTY.references())), List.of(), Via.NONE);
         }
         store.noteBytes(answer.sizeBytes());
 

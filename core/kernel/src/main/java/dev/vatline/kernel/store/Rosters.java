@@ -6,6 +6,7 @@ import dev.vatline.base.Names;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,20 @@ public final class Rosters<V> {
         return roster.first == null && roster.head == roster.tail
                 ? Objects.requireNonNull(members.peek(roster.id, roster.head)).value
                 : null;
+    }
+
+    public boolean allMatch(Roster<V> roster, Predicate<V> test) {
+        if (roster.first != null && !test.test(roster.first)) {
+            return false;
+        }
+        for (long name = roster.head; name != Names.NONE; ) {
+            Member<V> member = Objects.requireNonNull(members.peek(roster.id, name));
+            if (!test.test(member.value)) {
+                return false;
+            }
+            name = member.next;
+        }
+        return true;
     }
 
     /** Removes the member that has waited longest. */

@@ -247,12 +247,12 @@ public final class Failures implements FailureList {
      */
     public boolean failAndKeep(
             Vat vat, Call call, @Nullable CallId callId, Outcome.Failure failure, @Nullable Trace trace) {
+        if (vat.isEnding || Names.isHost(call.target()) || call.context().grant() != null) {
+            return false;
+        }
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = reply.isWanted();
-        if (vat.isEnding
-                || Names.isHost(call.target())
-                || call.context().grant() != null
-                || (isWanted && !canWaitForHolder(call, reply))) {
+        if (isWanted && !canWaitForHolder(call, reply)) {
             return false;
         }
         boolean isChain = call.steps().rest() != null;

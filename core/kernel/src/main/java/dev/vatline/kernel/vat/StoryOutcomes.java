@@ -42,14 +42,18 @@ public record StoryOutcomes(Store store, Continuations continuations, Topics top
         var step = new Act.Await(
                 ImpliedEntries.stepOf(ticket), Names.NONE, Value.EMPTY, new long[] {ticket}, 1, Act.Await.NEVER);
         continuations.add(vat.id, step, actor.requester());
-        return Watcher.of(store.kernel(), vat.id, ticket);
+        return Watcher.witness(store.kernel(), vat.id, ticket);
     }
 
     /** The note gets its turn's time, so the two are filed together and kept equally long. */
     public void resume(long vat, long id, Continuation step) {
         Outcome outcome = Objects.requireNonNull(protocol.clists.outcome(vat, step.promises[0]));
-        TurnNote note = TurnNote.ofOutcome(Names.beside(id, 0, Names.Kind.OBJECT), outcome);
-        topics.emit(vat, step.requester, step.sinceMillis, TurnNote.TOPIC, note.encode());
+        // A witness is answered with the note itself. Only a repair answers it with a failure.
+        byte[] note = outcome instanceof Outcome.Data(Value value)
+                ? value.bytes()
+                : TurnNote.ofOutcome(Names.beside(id, 0, Names.Kind.OBJECT), outcome)
+                        .encode();
+        topics.emit(vat, step.requester, step.sinceMillis, TurnNote.TOPIC, note);
         continuations.take(vat, id);
     }
 
