@@ -20,6 +20,9 @@ Instead it is a renamed class with `@SavedAs`, and each jar leaves out the other
 tries counts. 300 ms was too little: on a machine with a load of 90, a chain took 3,681 ms, which could be eleven trips or twelve. With
 700 ms it took 7,768 to 7,861 ms at a load of about 60, where eleven trips are 7,700 and twelve are 8,400.
 
+**Defaults, and six replicas.** Every setting had `run_ahead` on, which matters only where replicas are spread. So `spread-default` plays the faults of `spread` without it. Its first run, with seed 4107 on five busy cores, had no violation.
+`six` ran only if named, and is now part of a whole audit. All settings still have low limits and short lifetimes, which their trials need. None cuts power or uses `override`.
+
 ## What it found
 
 - **A message came before the outcome that it travelled through**, in 1 of the first run's 2,086 plans. A client sent on a settled

@@ -18,7 +18,8 @@ public final class Audit {
     private static final List<Setting> SETTINGS = List.of(
             new OneRegion(),
             new Regions(),
-            new Spread(),
+            new Spread("spread", true),
+            new Spread("spread-default", false),
             new SixReplicas(),
             new Moves(),
             new LostRegion(),

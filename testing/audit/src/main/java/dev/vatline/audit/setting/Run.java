@@ -79,16 +79,18 @@ final class Run {
     }
 
     private String configuration() {
-        return setting.limits() + """
+        return setting.limits()
+                + """
                 [tuning]
                 check_in = "1s"
                 collect_cycles = "1s"
                 dead_after = "20s"
-                run_ahead = true
+                run_ahead = %s
                 session_lifetime = "60s"
                 lasting_session_lifetime = "60s"
                 idempotency_lifetime = "%s"
-                """.formatted(setting.forgetsKeys() ? Stage.KEY_LIFETIME.toSeconds() + "s" : "1d");
+                """.formatted(
+                        setting.runsAhead(), setting.forgetsKeys() ? Stage.KEY_LIFETIME.toSeconds() + "s" : "1d");
     }
 
     private void play(Stage stage) {

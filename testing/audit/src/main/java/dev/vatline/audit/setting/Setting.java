@@ -38,6 +38,11 @@ interface Setting {
         return true;
     }
 
+    /** It matters only where replicas are spread. */
+    default boolean runsAhead() {
+        return true;
+    }
+
     /** So low that small floods overload it. */
     default String limits() {
         return """

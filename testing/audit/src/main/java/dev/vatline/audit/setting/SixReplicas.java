@@ -40,12 +40,6 @@ final class SixReplicas implements Setting {
         return "--nodes 6 --regions 3 --spread --replicas 6 --kernels-per-node 1 --delay 40 --jitter 5";
     }
 
-    /** It starts about fifty processes under load, which takes a quarter of an hour. */
-    @Override
-    public boolean runsUnasked() {
-        return false;
-    }
-
     @Override
     public void play(Stage stage, Faults faults, Random random) {
         int tokens = 0;

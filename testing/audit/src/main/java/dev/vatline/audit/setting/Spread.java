@@ -10,12 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Each kernel has a replica in each region, so all must serve without one of them. */
-final class Spread implements Setting {
-    @Override
-    public String name() {
-        return "spread";
-    }
-
+record Spread(String name, boolean runsAhead) implements Setting {
     @Override
     public String shape() {
         return "--nodes 3 --regions 3 --spread --kernels-per-node 2 --delay 40 --jitter 5";
