@@ -17,7 +17,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [The map, placement and drains](#the-map-placement-and-drains) | 36 |
 | [Links between nodes](#links-between-nodes) | 8 |
 | [Moving vats and retiring kernels](#moving-vats-and-retiring-kernels) | 24 |
-| [Abandoning kernels](#abandoning-kernels) | 51 |
+| [Abandoning kernels](#abandoning-kernels) | 52 |
 | [Clocks and timers](#clocks-and-timers) | 16 |
 | [Rows and saved values](#rows-and-saved-values) | 23 |
 | [Isolation of programs](#isolation-of-programs) | 12 |
@@ -310,6 +310,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## Abandoning kernels
 
+- [A kernel that was partly home kept its lost replicas](a-kernel-that-was-partly-home-kept-lost-replicas.md)
 - [`abandon` broke survivors' promises for a vat that had left the lost kernel](a-vat-that-had-left-lost-its-answers.md)
 - [`abandon` could fail every time, or end nodes, while it rebuilt the directory](abandon-never-ended.md)
 - [`abandon` discarded an answer that a survivor still had](abandon-discarded-the-only-answer.md)

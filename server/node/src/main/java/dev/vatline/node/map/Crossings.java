@@ -33,6 +33,13 @@ record Crossings(MetadataDraft draft, CheckIns roll, List<String> usableRegions)
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }
+            // A kernel that was on its way home can outlive its region. This replica then joins the others.
+            if (isGone && placement == Placement.REGION && region.equals(seat.region())) {
+                List<String> held = emptiestFirst.reversed().stream()
+                        .filter(other -> replicasIn(seat, other) > 0)
+                        .toList();
+                return Optional.of(new Crossing(node, held, "its region is gone"));
+            }
             if (isKeepers && seat.leaving().isEmpty() && hasNoSuccessorNearby(seat, node)) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its node is being removed"));
             }

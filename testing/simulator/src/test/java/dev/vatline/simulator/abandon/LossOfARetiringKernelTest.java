@@ -92,6 +92,27 @@ class LossOfARetiringKernelTest {
         assertThatTheBookIsWhole();
     }
 
+    /** Its first replica has arrived, so it cannot simply return to the nodes that it is leaving. */
+    @Test
+    void aKernelThatIsPartlyHomeWhenItsRegionIsLostReplacesItsReplicasThere() {
+        startRetiring(3, "east");
+        world.runUntil(() -> world.nodesIn("east").stream()
+                .anyMatch(node -> node.drivers().stream().anyMatch(driver -> driver.id() == RETIRING)));
+        site.amend(new MetadataChange.Keep(List.of(RETIRING)));
+        world.runUntil(() -> world.map().kernel(RETIRING).replicas().stream()
+                        .filter(this::isInTheSouth)
+                        .count()
+                == 2);
+
+        site.loseTheSouth();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(world.map().kernel(RETIRING).holders()).hasSize(3).noneMatch(this::isInTheSouth);
+        assertThat(world.map().members()).noneMatch(node -> isInTheSouth(node.id()));
+        site.repair();
+        assertThatTheBookIsWhole();
+    }
+
     private boolean isInTheSouth(int node) {
         return world.map().node(node).region().equals("south");
     }
