@@ -6,7 +6,6 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
-import dev.vatline.client.Worker;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.ServiceCaller.Habit;
@@ -44,7 +43,7 @@ final class ServiceTraffic implements Traffic {
     private final List<SimulatedClient> workers;
     private final Map<String, Outside> kept = new HashMap<>();
     private final Map<Call, Promise<UUID>> ownCalls = new LinkedHashMap<>();
-    private final Map<SimulatedClient, Worker> serving = new HashMap<>();
+    private final Map<SimulatedClient, CompletableFuture<Void>> workerEnds = new HashMap<>();
     private int calls;
     private boolean isFinishing;
 
@@ -147,7 +146,7 @@ final class ServiceTraffic implements Traffic {
     private void replaceEndedWorker() {
         SimulatedClient near = workers.getFirst();
         if (Excuses.of(scene.setting()).areAny()
-                && Objects.requireNonNull(serving.get(near)).ended().isDone()) {
+                && Objects.requireNonNull(workerEnds.get(near)).isDone()) {
             near.restart();
             serve(near);
         }
@@ -243,7 +242,7 @@ final class ServiceTraffic implements Traffic {
                 return worker.callId();
             }
         };
-        serving.put(process, worker.serve(SERVICE, Outside.class, outside, 2));
+        workerEnds.put(process, worker.serve(SERVICE, Outside.class, outside, 2).ended());
     }
 
     private <T> T anyOf(List<T> choices) {
