@@ -71,3 +71,17 @@ These are the batches of fresh seeds, while the code changed. Most checked a ker
 | 48 | The three waits of the first bystanders, above |
 
 No run lost a confirmed call, ran one twice or broke an order.
+
+## Shortages
+
+No random run had a link with a bandwidth, or disks that stayed slow, and a finite processor was never short. `Scarcity` gives a node, a region or all nodes too little of up to three things.
+
+| Option | Verdict |
+|---|---|
+| Three more kinds of `Fault` | Rejected. Faults end within seconds, and the bugs of this kind were failures to make progress while a shortage lasted. They would also have changed every seed's schedule. |
+| Keep the shortage until the run's last check | Not tried. Several checkers have time limits that are meant for sound machines. |
+| **Keep it through the faults, the recovery and a burst of calls** | Chosen. With the comparison of disks taken out of a leader's handover, seed 6 fails. |
+
+The first form failed for its own faults. It gave a burst five minutes in all, and with tiny windows and slow syncs one had 90 answers of 100 by then. So it now demands each next answer.
+A stall of eight seconds took 109 s on a slowed processor, so these runs have no stalls. And a burst of 100 passed the cap of a run that cuts, so there it has five calls.
+Disks that hang or fill little by little are not among the shortages. These runs' kernels are too small to need a long refill.

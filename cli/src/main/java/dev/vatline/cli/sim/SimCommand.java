@@ -83,6 +83,12 @@ public final class SimCommand implements Callable<Integer> {
                     "Use many features in every run, which also abandons kernels, restores a backup, cuts connections or raises the version.")
     private boolean crossed;
 
+    @Option(
+            names = "--scarce",
+            description =
+                    "In every run, leave nodes short of processor time, bandwidth or quick disks, and demand progress.")
+    private boolean scarce;
+
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -116,6 +122,7 @@ public final class SimCommand implements Callable<Integer> {
                 "--replicas chooses its own cluster");
         Usage.require(
                 spec, !crossed || !(clocks || services), "--crossed chooses its own features, and disturbs no clocks");
+        Usage.require(spec, !scarce || !clocks, "--scarce does not go with --clocks");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -135,7 +142,8 @@ public final class SimCommand implements Callable<Integer> {
                             + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : "")
                             + (services ? " --services" : "")
-                            + (crossed ? " --crossed" : ""),
+                            + (crossed ? " --crossed" : "")
+                            + (scarce ? " --scarce" : ""),
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -160,6 +168,7 @@ public final class SimCommand implements Callable<Integer> {
         Setting setting = cluster(ofSeed);
         setting = services ? setting.withEvents().withLanes().withServices() : setting;
         setting = crossed ? Mix.crossed(setting) : Mix.usual(setting);
+        setting = scarce ? setting.withScarcity() : setting;
         return moves ? setting.withMoves() : setting;
     }
 

@@ -62,5 +62,7 @@ public enum Chore {
     /** Gives connections a hard cap of a few messages. */
     CUT,
     /** Plays a {@link BystanderRun} after the programs. */
-    STAND_BY
+    STAND_BY,
+    /** Adds a {@link Scarcity} to the faults. */
+    RUN_SHORT
 }

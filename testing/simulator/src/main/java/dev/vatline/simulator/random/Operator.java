@@ -66,6 +66,7 @@ final class Operator {
 
     private static final int LONGEST_LEAD_MILLIS = 2500;
     static final List<Map.Entry<Chore, Function<Scene, Traffic>>> TRAFFIC = List.of(
+            Map.entry(Chore.RUN_SHORT, Scarcity::new),
             Map.entry(Chore.CALL_SERVICE, ServiceTraffic::new),
             Map.entry(Chore.POST_WITH_KEYS, KeyedPosts::new),
             Map.entry(Chore.BREAK_LANES, NarrowLanes::new),
@@ -302,6 +303,7 @@ final class Operator {
             world.run(STOPPING);
             world.heal();
         }
+        traffic.forEach(Traffic::healed);
         if (mover != null) {
             mover.finish(this::acceptNewFolders);
         }

@@ -114,6 +114,7 @@ public record Setting(
                 Chore.BALANCE,
                 Chore.CUT,
                 Chore.STAND_BY,
+                Chore.RUN_SHORT,
                 Chore.WIDEN_MAP));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
@@ -286,6 +287,11 @@ public record Setting(
         return chores.contains(Chore.BACK_UP) && !chores.contains(Chore.RAISE) ? withChore(Chore.ARCHIVE) : this;
     }
 
+    /** This run, with nodes that are short of processor time, bandwidth or quick disks. */
+    public Setting withScarcity() {
+        return withChore(Chore.RUN_SHORT);
+    }
+
     /** This run, with a pause of some vats. */
     public Setting withPause() {
         return withChore(Chore.PAUSE);
@@ -406,7 +412,7 @@ public record Setting(
     }
 
     boolean hasFiniteProcessors() {
-        return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
+        return ((seed % 7 == 1 || seed % 7 == 2) && !isTimed) || chores.contains(Chore.RUN_SHORT);
     }
 
     /** Whether kernels ask for gaps between their packets, as they otherwise do only under far more load than a run has. */
@@ -419,9 +425,9 @@ public record Setting(
         return seed % 5 == 2 && !isTimed;
     }
 
-    /** A few stall their loop for longer than an election takes, or than it is excused. */
+    /** A few stall their loop for longer than an election takes, or than it is excused. A {@link Scarcity} would make that minutes. */
     private long longestTurnNanos(SplittableRandom dice, boolean mayStall) {
-        if (seed % 2 == 0 && dice.nextInt(200) == 0 && mayStall) {
+        if (seed % 2 == 0 && dice.nextInt(200) == 0 && mayStall && !chores.contains(Chore.RUN_SHORT)) {
             return STALL_NANOS;
         }
         return dice.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS;
@@ -488,12 +494,15 @@ public record Setting(
         if (chores.contains(Chore.GATHER) && dice.nextBoolean()) {
             plan.syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(8));
         }
-        if (hasSlowTurns() || chores.contains(Chore.BALANCE)) {
+        if (hasSlowTurns() || chores.contains(Chore.BALANCE) || chores.contains(Chore.RUN_SHORT)) {
             SplittableRandom times = new SplittableRandom(seed * 41);
-            plan.turnTimes(turn -> turn.vatName().startsWith(HotVats.PREFIX)
-                    ? HotVats.TURN
-                    : Duration.ofNanos(
-                            hasSlowTurns() ? times.nextLong(longestTurnNanos(times, mayStall.getAsBoolean())) : 0));
+            plan.turnTimes(turn -> switch (turn.vatName()) {
+                case String name when name.startsWith(HotVats.PREFIX) -> HotVats.TURN;
+                case String name when name.startsWith(Scarcity.PREFIX) -> Scarcity.TURN;
+                default ->
+                    Duration.ofNanos(
+                            hasSlowTurns() ? times.nextLong(longestTurnNanos(times, mayStall.getAsBoolean())) : 0);
+            });
         }
         if (hasFiniteProcessors()) {
             plan.costs(Costs.TWO_CORES);

@@ -4,6 +4,9 @@ package dev.vatline.simulator.random;
 interface Traffic {
     void start();
 
+    /** Comes as soon as the faults have ended, before the operator's changes have. */
+    default void healed() {}
+
     /** Comes once the world has healed. Every call must have an outcome, and no vat or client is left behind. */
     void finish();
 

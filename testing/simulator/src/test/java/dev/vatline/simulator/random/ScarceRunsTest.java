@@ -1,0 +1,44 @@
+package dev.vatline.simulator.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.oracle.Ablation;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@link Scarcity} among the faults. */
+@Tag("long")
+class ScarceRunsTest {
+    /** The first seed in which every node's syncs take over 1.5 s. */
+    private static final long SLOW_DISKS = 6;
+
+    /** Runs a seed inside a copy of the project. */
+    public static final class Symptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            Verdict verdict = RandomRun.of(Setting.spread(seed).withScarcity());
+            return verdict.failed() ? verdict.toString() : "";
+        }
+    }
+
+    /** Between them they have each shortage, on one node, in a region and everywhere. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 4, SLOW_DISKS, 7})
+    void everyPromiseHoldsAndCallsGoOnWhileNodesRunShort(long seed) {
+        assertThat(new Symptom().apply(seed)).isEmpty();
+    }
+
+    @Test
+    void theRunsFailIfALeaderHandsOverToADiskThatIsNoQuicker() throws ReflectiveOperationException {
+        LongFunction<String> without = new Ablation(
+                        "dev.vatline.log.MembershipChanger",
+                        "hasQuickerDisk",
+                        code -> code.iconst_1().ireturn())
+                .copyOf(Symptom.class);
+
+        assertThat(without.apply(SLOW_DISKS)).containsAnyOf("a burst makes no progress", "no answer after");
+    }
+}
