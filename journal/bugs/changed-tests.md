@@ -872,3 +872,38 @@ That slowdown has since been [fixed](a-backlog-held-timers-that-fed-nothing.md),
 
 `RocksCheckpointTest.aFewLargeWrites*` was expected to fail with three writes of 53 MB. It passes now with two of 80 MB, and the same limit. Three passed too, at 50 MB, but the third write can race a slow compaction.
 An independent reading, by a model, found that this is not the same case, and that no test has three writes now. A new expected failure, `writesThatHaveOutrun*`, has the race's worst outcome.
+
+## Five loosened tests, read against their old forms
+
+The reader is a model that wrote none of the changes.
+
+| Test | Verdict |
+|---|---|
+| `LeakAndLoopTest.case20*` | Looser only in the layout that cuts the power, and only by `OLD_SKIPS`: eight rows a cut. Every other row, the census and the heap are bounded as before. Those rows do grow with each cut. |
+| `UnsavedChangesTest.aLaterPutWins` | Still weaker than 0.5.0, which refused such turns. In its three cases a later put replaces a changed copy, as it would in a map. It asserts the exact row. |
+| `StalledLinkTest.statusNamesADeadLink*` | It demands the exact link, and none after the heal. `StatusCommand` does make the same call, but this test would not notice if it stopped. |
+| `ProgramsAcrossMovesTest.anAutomaticMove*` | **Weaker.** The old form demanded an answer to `end` within 70 s of the cut. Now only its audit entry must exist by then, since the answer waits for a copy in the other region. It still shows that the move does not hold the end up. |
+| `EarlyBatchesAndNewLeadersTest` | Judged by its history, and not run in its old form. Its stalls were doubled because shorter ones no longer bring an election. Its random stalls must restart the neighbour with the rule taken out, so they still reach the case. |
+
+Not read again: the random runs' paused errors, their excuse for a lone node's time, and the cases of `EarlyRequestsTest`, which have their own table above.
+
+## Tests that now run with the defaults
+
+| Test | Change |
+|---|---|
+| `TakeBackRun`, `HeadStartTest`, `PeakRunAheadTest` | The balancer is on. All pass with the same seeds and limits. Most runs of `sim ahead` end before the cluster is calm, so there it can only relieve slow nodes. |
+| `SpreadTest` | It has a map of six. Its one case that then misses its limit is in `CutFollowerTest`, unchanged, beside an expected failure with six. |
+| `DiversionsTest` | The staggered restart also runs with six keepers, and is expected to fail: 35 dials against 30. |
+| `RollingUpgradeIT` | Unchanged. With the balancer on, its calls would cross between releases only by chance. |
+
+## Rules that had no test
+
+Each new test was run with its rule taken out, and failed.
+
+| Rule | Test |
+|---|---|
+| A leader answers the map's challenge through its driver | `ChallengedLeaderTest`. A first form passed without the rule, since its turns only changed a field, and it had no gap between syncs. |
+| A large move gets one page in a seal | `MovingVatsTest.aLargeVatIsCopiedByOnePage*` |
+| A folder that a node had at version 4 is not unknown | `FolderIdsTest` |
+
+The bound on nested `update`s still has no test.

@@ -87,6 +87,6 @@ This was an independent reading, by a model.
 | Free answers | A packet's cost was shared out among the frames that it completed. So one small answer also freed the 128 KiB of an unfinished large call behind it. Each chunk now counts by itself. That had to wait for the end of [drips of grants](drips-of-grants.md). |
 | A hot object's queue | Nothing found, by reading. Each queue keeps its positions in order, and the gate decides the rest. |
 | [Old skips](skipping-lost-numbers.md) | Nothing found, by reading. `Leftovers` now allows any number of them, which the design needs, and `SkipsTest` counts them exactly. |
-| `LeakAndLoopTest.case20*`, which cuts the power after each turn | Its rows grew from 268 to 588. All 320 were old skips: 40 cuts, four links, two ends. That is the design's cost, so the test now allows eight such rows for each cut, and still no other row. This change has had no second reader. |
+| `LeakAndLoopTest.case20*`, which cuts the power after each turn | Its rows grew from 268 to 588. All 320 were old skips: 40 cuts, four links, two ends. That is the design's cost, so the test now allows eight such rows for each cut, and still no other row. [A second reader](../bugs/changed-tests.md#five-loosened-tests-read-against-their-old-forms) found it looser by just those rows. |
 | The other changed tests | They are as strict. |
 | An own queue for a flow that has added under 64 KiB, in place of the merged one | Not built. Each such frame splits the merged queue's run, so thousands of modest payers could use up the 16,384 stored runs, after which all flows share. It was [built later](light-among-many.md#on-a-link), with a bound on that. |

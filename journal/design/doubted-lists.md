@@ -47,7 +47,7 @@ This is an independent reading, by a model. It agrees with the two histories: wi
 
 **A busy leader threw at the challenge.** It asked its log for the confirmation directly, in the middle of a batch, and the log refuses that after undecided batches. So a lossy override of the map could break the very kernels that ran ahead.
 The storm's kernels were idle by then. The leader now asks through its kernel's driver. It showed in two of about twenty random runs, under the wider doubt that is described below, and the one that was repeated passed with the fix.
-No test in the suite fails without that fix: several directed runs delivered the challenge between batches.
+Several directed runs passed without that fix, since they delivered the challenge between batches. `ChallengedLeaderTest` now fails without it. It sends a challenge every millisecond to a kernel whose turns write rows.
 
 **The silent case is real.** With all the map's folders put back, a directed run counted a turn twice. It has its own two histories, which end with A destroyed and every node of the map starting on the same folder.
 

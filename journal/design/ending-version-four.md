@@ -77,7 +77,7 @@ A later reading, also by a model, compared each changed test with its old text. 
 | `BrokenForOneHolderTest`, `ParkedOnABrokenPromiseTest` | As strict about what follows a broken promise. That a survey breaks it went with version 4. |
 | `SavedKeysTest` | **One case was lost:** a retry in the same order with promises that are not yet known. It is back. `UNKNOWN` for another order of a `LinkedHashSet` is what 0.5.0's manual says. |
 | `RestoredClientsTest` | **Weaker:** at version 5 every call has an id, so nothing tested `LateIds`. `SavedServicesTest.callsThatVersionFourSavedWithNoId*` now does, and fails without it. |
-| `ForgottenPastTest.aVolumeThatWasOnceNotMounted*` and `theFolderBeneath*` | Their checks are the same, but they no longer reach the former folders of `FolderIds`, which only version 4 wrote. **That reader has no test.** |
+| `ForgottenPastTest.aVolumeThatWasOnceNotMounted*` and `theFolderBeneath*` | Their checks are the same, but they no longer reach the former folders of `FolderIds`, which only version 4 wrote. `FolderIdsTest` now gives that reader such rows. |
 | `CutTest`, `AdminClientTest`, `LostMapVersionsTest`, `SavedServicesTest`, `WrongFolderTest`, `CycleCollectionTest`, `MovedQueuesTest` | As strict. Each keeps the checks of its run at version 5, or tests the next raise. |
 | The deleted tests of that commit | Each went with version 4 or with peers of 0.4.0. |
 

@@ -20,6 +20,6 @@ A node's class path is now spelled out, so its command line is long. `LocalNode`
 | Timings | These have no figure from a quiet machine: six replicas against three, faults in the safe configuration, the archive's cost, `caller()` when unused, topics at a million vats, the neighbours' loads and the hogs, the ways in, the gate in regions of two, and compression and riding acknowledgments alone. |
 | Hogs | On busy cores, `timers` and `crowd` had a p99 of 2.9 and 2.2 s, against about 0.8 and 0.6 in 0.5.0. Their calm times were also much higher. |
 | Random runs | Final marks have 88,000 of the 100,000 that were asked for. |
-| `SpreadTest.aFollowerThatIsCutFromItsNeighbourIsGoneAround` | It passes by its moment. At five of eight other moments it takes 3,260 ms, against a limit of 3,000. |
+| `CutFollowerTest.aFollowerThatIsCutFromItsNeighbourIsGoneAround` | It passes by its moment. At five of eight other moments it takes 3,260 ms, against a limit of 3,000. |
 | `BusySleepersStormTest` | Seed 77300150 answers rightly after 8 s, against a limit of 6. It was [traced later](../bugs/a-client-rested-after-a-redirect.md). |
 | Second readings | Nobody has read the fixes that the independent readings made, nor their changes to tests, such as `LeakAndLoopTest.case20` and the tests that now ask for a map of three. |

@@ -119,6 +119,30 @@ class MovingVatsTest {
         script.finish();
     }
 
+    /** More would fill the disk that its neighbours commit to. */
+    @Test
+    void aLargeVatIsCopiedByOnePageInTwoMilliseconds() {
+        long ann = filled(3);
+        long moved = script.move(ann, 1, 2);
+        script.rig.clock.runUntil("some rows were copied", () -> copiedBytes() > 0);
+        long before = copiedBytes();
+
+        script.rig.clock.runFor(20);
+
+        long pageBytes = Settings.DEFAULT.chunkBytes() / 4;
+        assertThat(copiedBytes() - before).isBetween(5 * pageBytes, 12 * pageBytes);
+        client.await(moved);
+        client.send(new Act.Release(moved, 1));
+        assertMoves(ann, 2, 1);
+        script.finish();
+    }
+
+    private long copiedBytes() {
+        return script.kernel(1).moves().stream()
+                .mapToLong(move -> move.copiedBytes())
+                .sum();
+    }
+
     @Test
     void aMoveWhoseTargetFallsSilentIsGivenUpAndTheVatNeverStops() {
         long ann = filled(20);

@@ -37,7 +37,7 @@ class PeakRunAheadTest {
                         .clusterVersion(version)
                         .logTuning(SHORT_LOGS)
                         .costs(DENSE_COSTS)
-                        .tuning(Tuning.DEFAULT.withRunningAhead(true).withBalancing(false)),
+                        .tuning(Tuning.DEFAULT.withRunningAhead(true)),
                 1,
                 2,
                 DENSE_VATS_PER_NODE);

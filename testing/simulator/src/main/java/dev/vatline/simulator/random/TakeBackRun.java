@@ -99,7 +99,6 @@ public final class TakeBackRun {
                 .logTuning(LogTuning.TINY)
                 .syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(dice.nextBoolean() ? 1 : 8))
                 .tuning(new Tuning(Settings.DEFAULT, 300, 60_000, 32, true, 100)
-                        .withBalancing(isStarved)
                         .withSyncGapMillis(10L * new SplittableRandom(seed * 89).nextInt(3))
                         .withRunningAhead(true))
                 .clusterVersion(beginsOld ? Versions.V5 : Versions.V7)

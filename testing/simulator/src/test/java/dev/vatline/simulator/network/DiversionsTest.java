@@ -3,6 +3,7 @@ package dev.vatline.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiversionsTest {
     /** The longest that a call takes when some of its hops go through a third region. */
@@ -122,7 +124,17 @@ class DiversionsTest {
 
     @Test
     void aStaggeredRestartMakesFewDials() {
-        World world = World.plan().nodesPerRegion(30).mapOfThree().start();
+        assertAStaggeredRestartMakesFewDials(World.plan().mapOfThree());
+    }
+
+    @Test
+    @ExpectedToFail(value = "Each node dials 35 times", withExceptions = AssertionError.class)
+    void aStaggeredRestartMakesFewDialsWithSixKeepers() {
+        assertAStaggeredRestartMakesFewDials(World.plan());
+    }
+
+    private static void assertAStaggeredRestartMakesFewDials(Plan plan) {
+        World world = plan.nodesPerRegion(30).start();
         world.losePower();
         long before = dials(world);
         world.nodes()

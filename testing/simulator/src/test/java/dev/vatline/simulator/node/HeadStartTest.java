@@ -23,7 +23,7 @@ class HeadStartTest {
 
     private final World world = World.plan()
             .spreadReplicas()
-            .tuning(Tuning.DEFAULT.withRunningAhead(true).withBalancing(false))
+            .tuning(Tuning.DEFAULT.withRunningAhead(true))
             .start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(2))
             .client();

@@ -9,7 +9,6 @@ import dev.vatline.client.Client;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
-import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic;
 import dev.vatline.simulator.node.Traffic.Tally;
 import java.time.Duration;
@@ -37,7 +36,7 @@ class SpreadTest {
         }
     }
 
-    private final World world = World.plan().spreadReplicas().mapOfThree().start();
+    private final World world = World.plan().spreadReplicas().start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
     private final Tally west = client.await(Traffic.create(client, "west", WEST_KERNEL));
@@ -111,17 +110,6 @@ class SpreadTest {
         assertThat(timeCall()).as("at first").isLessThan(500);
         world.run(Duration.ofSeconds(2));
         assertThat(timeCall()).as("once it is known to lag").isLessThan(300);
-    }
-
-    @Test
-    void aFollowerThatIsCutFromItsNeighbourIsGoneAround() {
-        timeCall();
-        Host follower = holderOf(WEST_KERNEL, "south").host();
-        Host destination = world.leaderOf(SOUTH_KERNEL).host();
-        assertThat(follower).isNotEqualTo(destination);
-        world.network().partition(List.of(follower), List.of(destination));
-
-        assertThat(timeCall()).isLessThan(3_000);
     }
 
     @ParameterizedTest
