@@ -53,6 +53,7 @@ final class LostNodes {
     private long firstAskedMillis = Long.MAX_VALUE;
     private long repairedMillis = Long.MAX_VALUE;
     private boolean mayKeepUnsureCalls;
+    private boolean needsCalm;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
     LostNodes(World world, Setting setting, Recorder recorder, int shelter) {
@@ -246,14 +247,21 @@ final class LostNodes {
             boolean hasBugs = bugs.areActive();
             for (int attempt = 0; !isEveryReplicaSound(); attempt++) {
                 if (attempt == MOST_ATTEMPTS / 2) {
-                    // In a busy run, failed reads can stop one replica after another.
+                    // In a busy run, failed reads or stalls can stop one replica after another.
+                    needsCalm = true;
                     bugs.setActive(false);
                     NewFolders.acceptForWholeMoves(world, world.operator(SURVIVOR));
                 }
                 pause(attempt, "some replicas never caught up");
             }
             bugs.setActive(hasBugs);
+            needsCalm = false;
         }
+    }
+
+    /** Whether it has waited long for sound replicas, before a loss. */
+    boolean needsCalm() {
+        return needsCalm;
     }
 
     private void abandon(Loss loss) {

@@ -218,7 +218,9 @@ public final class RandomRun {
 
     /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */
     private boolean mayStall() {
-        return !areStallsOff && (areFaultsOn || !setting.chores().contains(Chore.OUTLIVE));
+        return !areStallsOff
+                && (loss == null || !loss.needsCalm())
+                && (areFaultsOn || !setting.chores().contains(Chore.OUTLIVE));
     }
 
     /** A client hangs up on a stalled node. If the time then jumped by an hour, its session would rightly expire. */
