@@ -85,3 +85,22 @@ No random run had a link with a bandwidth, or disks that stayed slow, and a fini
 The first form failed for its own faults. It gave a burst five minutes in all, and with tiny windows and slow syncs one had 90 answers of 100 by then. So it now demands each next answer.
 A stall of eight seconds took 109 s on a slowed processor, so these runs have no stalls. And a burst of 100 passed the cap of a run that cuts, so there it has five calls.
 Disks that hang or fill little by little are not among the shortages. These runs' kernels are too small to need a long refill.
+
+## Fresh seeds during the last fixes
+
+These shared five cores with builds, so they are few. The last three rows also have `Scarcity`, and the last has the balancer on in `sim ahead`, as has the one before it. Each cell gives the runs, and then those that failed.
+
+| Commit | First seed | Crossed | Scarce | Other | `sim ahead` | Starved leaders |
+|---|---|---|---|---|---|---|
+| e00d1a985 | 310000000 | 61, 0 | | 29, 0 | 17, 0 | 6, 0 |
+| e00d1a985 | 320000000 | | 10, 0 | | | |
+| 69f7466e0 | 330000000 | 167, 3 | 88, 13 | 55, 0 | 70, 0 | 19, 0 |
+| 4df4d806a | 340000000 | 26, 0 | 17, 0 | 14, 0 | 17, 0 | 1, 0 |
+
+| Seeds | Cause |
+|---|---|
+| 330000199 | The product: [a kernel kept its lost replicas](../bugs/a-kernel-that-was-partly-home-kept-lost-replicas.md). It passes now. |
+| 330000317, `--scarce --replicas 6` | The product, and **open**. Nine nodes have 7% of their speed, 67 kB a second and syncs of 0.5 s. They are about three quarters busy, terms rise to 40, and no call of the burst is answered in five minutes. All are answered once the shortage ends. Which shortage matters was not found, and there is no test. |
+| 330000096 | The run. It never noticed that both of its workers had been cut, since `Worker.ended()` gives a new future each time. |
+| 330000252 | The run. Among 18 nodes some node was always stalled, so it never came to its loss. Stalls now stop after half of that wait, as injected errors do. |
+| Twelve others | The first form of `Scarcity`, as above. Each passes now. |
