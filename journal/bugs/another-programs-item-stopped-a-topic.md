@@ -21,6 +21,9 @@ but the seed still failed with a name only where the program changes. The runs n
 
 A reader of 0.6.0 refuses an argument with an unknown component. So the service takes the programs out for any Java worker that has not said that it only reads.
 
+**The manual's first filter lost entries.** An independent test started a reader with it after the raise, and got 1 of 101 entries. The other 100 had waited in a batch that was made at version 6, and so named no program.
+The filter now keeps an event that names none. The service could instead give such a batch back, but the filter would still drop everything before the raise. Test: `EventSamplesTest.aReaderKeepsAnEventThatNamesNoProgram`.
+
 **Changed test.** The wrong reader of `TopicsTest.aBatchThatASubscriberCannotReadComesAgain` now asks for its items. One that asks for none acknowledges its batch.
 
 **Test.** `StuckSubscribersTest.aReaderPassesOver*` and `aReaderOfTheLastRelease*`

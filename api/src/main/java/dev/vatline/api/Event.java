@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the same each time that this entry comes. No other entry has it, even in a restored cluster.
  * @param vat the name of the vat that emitted it
- * @param program that vat's, since any program can emit to any topic. It is empty before cluster version 7.
+ * @param program that vat's, since any program can emit to any topic. It is empty if the batch was made before cluster
+ *     version 7, even if it is read later.
  * @param number among that vat's entries of this topic: from one, with no gaps
  * @param caller of the turn that emitted it, if that was known
  * @param unreadable why the item does not have the subscriber's type, if it does not

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -17,20 +18,27 @@ class EventSamplesTest {
         List<Event<String>> events =
                 List.of(event("other", "forged"), event("payments", null), event("payments", "settled"));
 
-        var wanted = events.stream()
-                .filter(event -> event.program().equals(Optional.of("payments"))
-                        && event.unreadable().isEmpty());
-
-        assertThat(wanted.map(Event::item)).containsExactly("settled");
+        assertThat(wanted(events).map(Event::item)).containsExactly("settled");
     }
 
-    private static Event<String> event(String program, @Nullable String item) {
+    @Test
+    void aReaderKeepsAnEventThatNamesNoProgram() {
+        assertThat(wanted(List.of(event(null, "settled"))).map(Event::item)).containsExactly("settled");
+    }
+
+    private static Stream<Event<String>> wanted(List<Event<String>> events) {
+        return events.stream()
+                .filter(event -> event.program().orElse("payments").equals("payments")
+                        && event.unreadable().isEmpty());
+    }
+
+    private static Event<String> event(@Nullable String program, @Nullable String item) {
         Optional<String> unreadable = item == null ? Optional.of("it is a number") : Optional.empty();
         return new Event<>(
                 new UUID(0, 0),
                 "payments",
                 "hub",
-                Optional.of(program),
+                Optional.ofNullable(program),
                 1,
                 Instant.EPOCH,
                 Optional.empty(),
