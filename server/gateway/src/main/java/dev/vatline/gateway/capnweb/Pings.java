@@ -15,14 +15,14 @@ final class Pings {
     private long answered;
     private long bytesSincePing;
 
-    /** The gap at which a message takes half of the pings that are left. */
+    /** The gap at which a message takes three quarters of the pings that are left. */
     int leastGapBytes(int messageBytes) {
-        return (int) (messageBytes / Math.max(1, left() / 2));
+        return (int) (messageBytes / Math.max(1, left() * 3 / 4));
     }
 
     boolean isDueAfter(int writtenBytes, int gapBytes) {
         bytesSincePing += writtenBytes;
-        return bytesSincePing >= gapBytes && left() > 0;
+        return bytesSincePing >= Math.max(gapBytes, thriftyGapBytes()) && left() > 0;
     }
 
     PingWebSocketFrame next() {
@@ -34,6 +34,14 @@ final class Pings {
         if (pong.content().readableBytes() == Long.BYTES) {
             answered = Math.clamp(pong.content().readLong(), answered, sent);
         }
+    }
+
+    /** It grows as the pings are used up, so that they last through the buffers on the way, however small the messages are. */
+    private int thriftyGapBytes() {
+        if (left() > 32) {
+            return 64 << 10;
+        }
+        return left() > 8 ? 256 << 10 : 1 << 20;
     }
 
     private long left() {

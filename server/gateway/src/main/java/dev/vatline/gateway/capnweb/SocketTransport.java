@@ -160,7 +160,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     /** Buffers on the way can hide that a caller is still reading. So pings go in between, and it answers each as it gets there. */
     @Override
     public void send(byte[] message) {
-        int gapBytes = Math.max(LIFE_BYTES, pings.leastGapBytes(message.length));
+        int gapBytes = pings.leastGapBytes(message.length);
         for (int start = 0; start < message.length; start += LIFE_BYTES) {
             int length = Math.min(LIFE_BYTES, message.length - start);
             ByteBuf part = Unpooled.wrappedBuffer(message, start, length);
