@@ -1,5 +1,6 @@
 package dev.vatline.node.access;
 
+import dev.vatline.base.Versions;
 import dev.vatline.runtime.Grant;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Holders {
     /**
      * No holder's name starts so. Among the past rights, a holder's rate is a grant to this and that name, with the rate as its one
-     * vat. Every release can read that form, and keeps it.
+     * vat.
      */
     private static final String RATE_OF = "/s ";
 
@@ -45,9 +46,12 @@ public final class Holders {
                 .map(rate -> Integer.valueOf(rate.names().getFirst()));
     }
 
-    /** What must be kept of these holders once their tokens are gone. */
-    public List<Grant> rights() {
-        return List.copyOf(rights.values());
+    /** What must be kept of these holders once their tokens are gone. Release 0.6.0 would keep a rate, and never update it. */
+    public List<Grant> rights(int clusterVersion) {
+        return rights.values().stream()
+                .filter(grant ->
+                        clusterVersion >= Versions.V7 || !grant.holder().startsWith(RATE_OF))
+                .toList();
     }
 
     public boolean suspend(Token token) {

@@ -145,12 +145,12 @@ public final class MapLeader {
     /** The first row of a restored cluster's keepers. The old holders' sessions and keys come back, so their rights must too. */
     public static Rows.Row restoredRow(ClusterMetadata founding, ClusterMetadata old) {
         MetadataDraft draft = new MetadataDraft(founding);
-        draft.pastRights = old.holders().rights();
         draft.callers = old.callers();
         draft.paused.addAll(old.paused());
         draft.historyDays = old.historyDays();
         draft.unclearNames.addAll(old.unclearNames());
         draft.clusterVersion = Math.max(founding.clusterVersion(), old.clusterVersion());
+        draft.pastRights = old.holders().rights(draft.clusterVersion);
         return new Rows.Row(ClusterMetadata.rowKey(), draft.finish().encode());
     }
 

@@ -108,7 +108,7 @@ record TokenChanges(MetadataDraft draft) {
         List<Token> revoked =
                 draft.tokens.stream().filter(token -> token.name().equals(name)).toList();
         draft.tokens.removeAll(revoked);
-        draft.pastRights = new Holders(revoked, draft.pastRights).rights();
+        draft.pastRights = new Holders(revoked, draft.pastRights).rights(draft.clusterVersion);
         if (draft.tokens.stream().noneMatch(Token::administersForEver)) {
             throw new Objection(
                     "%s is the last token that can administer and never expires: create another first".formatted(name));

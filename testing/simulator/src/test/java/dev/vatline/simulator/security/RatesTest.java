@@ -271,6 +271,23 @@ class RatesTest {
         assertThat(ratesOfAnn()).containsExactly(Optional.empty());
     }
 
+    /** A leader of release 0.6.0 could change the rate, and would leave the old one there. */
+    @Test
+    void noRateIsAmongThePastRightsBeforeVersionSeven() {
+        start(World.plan().clusterVersion(Versions.V6));
+        issue("first");
+        issue("second");
+        limit(7);
+
+        operator.amend(new MetadataChange.Revoke("first"));
+        issue("third");
+
+        assertThat(ratesOfAnn()).containsExactly(Optional.of(7), Optional.of(7));
+        assertThat(world.node("east-0").metadata().pastRights())
+                .extracting(Grant::holder)
+                .containsExactly("ann");
+    }
+
     @Test
     void aRateOutlastsARestore(@TempDir Path folder) {
         start(World.plan());
