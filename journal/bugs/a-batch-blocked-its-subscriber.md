@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | A receiver refused one entry. After `unsubscribe`, `subscribe -` and a new `subscribe`, the dropped batch was posted over 20 more times in 45 s, and no new entry was. | The host forgot the batch, but its call stayed first in the service's lane. | The host withdraws it, which gives it a deadline that has passed. A new batch does the same to the one ahead of it, which covers a subscription that ended before cluster version 7. |
-| A receiver that takes 384 KiB answered 413 to a batch of 466,685 bytes of JSON, for ever. | Every attempt had the same entries. | The service gives a batch of several entries back after a 413, or after three failed attempts. The host offers half of any failed batch at once, and allows an eighth more after each success. |
+| A receiver that takes 384 KiB answered 413 to a batch of 466,685 bytes of JSON, for ever. | Every attempt had the same entries. | The service gives a batch of several entries back after a 413, or after three failed attempts. The host offers half of such a batch at once, and allows an eighth more after each success. |
 
 The size is in the step that awaits the batch, so it needs no table, and is forgotten once the subscriber has caught up. Both fixes wait for cluster version 7.
 
@@ -20,6 +20,9 @@ The size is in the step that awaits the batch, so it needs no table, and is forg
 
 **Cost.** While a receiver fails everything, a full batch is halved ten times, so it gets about 30 attempts at the policy's shortest delays. It then takes about 50 batches to reach the full size again.
 A receiver that cannot be reached, or that sends `Retry-After`, is not treated so.
+
+**The first fix posted in a burst.** The host skipped its rest of 5 s after any failure of a batch of several entries. In an independent test with `--attempts 1`, a receiver that answered 429 with `Retry-After: 30` got 11 posts at once.
+The service now marks the failure of a batch that it gives back, and only that skips the rest. A batch that the policy gives up rests for 5 s as in 0.6.0, whatever the receiver asked for, and is then halved.
 
 **What is left.** One entry that a receiver refuses still holds up the later ones of its kernel, since skipping it would lose it. The entries before it now get through.
 

@@ -36,10 +36,6 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
      * @param size from cluster version 7 on
      */
     record Sent(String topic, String subscriber, long id, long next, Optional<Size> size) {
-        boolean isDivisible() {
-            return size.filter(it -> it.entries > 1).isPresent();
-        }
-
         /** A batch may have failed for its size. That grows back slowly, so that a receiver's limit is seldom met again. */
         int mostAfter(boolean wasTaken) {
             return size.map(it -> wasTaken ? it.most + it.most / 8 + 1 : it.entries / 2)
@@ -98,7 +94,7 @@ record TopicFeeder(Table<String, Readers> topics, Hosts hosts) implements Calls.
         var failure = answer.failure().orElseThrow();
         String trouble = Outcomes.shorten(failure.type() + ": " + failure.message(), TROUBLE_CHARS);
         Next again = new Next(new ReadPosition(positionOf(sent).next(), trouble), sent.mostAfter(false));
-        if (sent.isDivisible()) {
+        if (failure.details().equals(Service.GIVEN_BACK)) {
             goOn(sent, IDLE, again);
         } else {
             goOn(sent, sent.id, again);

@@ -732,10 +732,10 @@ final class CallQueue extends Durable<QueueSteps> implements Service, QueueSteps
     }
 
     private void giveUp(long number, Head head) {
-        answer(
-                number,
-                head,
-                Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble()));
+        Outcome.Failure failure =
+                Unattempted.gaveUp(head.attempts() == 0 ? "no worker took the call in time" : head.trouble());
+        boolean isGivenBack = hasExpired(number) && batchAt(number, head.lane()).isPresent();
+        answer(number, head, isGivenBack ? failure.withDetails(GIVEN_BACK) : failure);
     }
 
     /** After a success, an attempt that still runs is a repeat, which its key makes harmless. A failure may have stored no key. */

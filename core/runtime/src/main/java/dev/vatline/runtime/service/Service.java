@@ -14,6 +14,9 @@ import java.util.UUID;
 
 /** The first object of a service's vat. Only hosts and the vat's other objects ever hold it. */
 public interface Service extends Remote {
+    /** The details of a batch's failure if the service gave it back before its policy would, as it does to have a smaller one. */
+    String GIVEN_BACK = "given back";
+
     /** What a {@link Lane} is exported as. */
     interface AnyMethod extends Remote {
         /** No Java method has this name, so no call for a worker is taken for it. */

@@ -145,6 +145,24 @@ class StuckSubscribersTest {
         assertThat(sizes).startsWith(1).hasSizeLessThan(60);
     }
 
+    @Test
+    void aBatchThatThePolicyGivesUpRestsBeforeItsHalfComes() {
+        world.createService("hasty", ServicePolicy.DEFAULT.withAttempts(1));
+        say(8, 1);
+        List<Integer> sizes = new ArrayList<>();
+        var _ = client.subscribe("hasty", String.class, events -> {
+            sizes.add(events.size());
+            takeUnless(true, events);
+        });
+
+        world.subscribe(TOPIC, "hasty");
+        world.run(Duration.ofSeconds(3));
+        assertThat(sizes).containsExactly(8);
+
+        world.run(Duration.ofSeconds(5));
+        assertThat(sizes).containsExactly(8, 4);
+    }
+
     private void takeUnless(boolean isRefused, List<Event<String>> events) {
         if (isRefused) {
             refusals++;
