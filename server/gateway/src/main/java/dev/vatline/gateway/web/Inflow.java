@@ -31,6 +31,9 @@ public final class Inflow {
 
     private static final int PROGRESS_BYTES = 16 << 10;
 
+    /** A retry that takes longer shows that the node was paused, which is no fault of a sender's. */
+    private static final long LONGEST_RETRY_NANOS = 1_000_000_000;
+
     private final Loop loop;
     private final long limitBytes;
     private final UnsavedMessages unsaved;
@@ -38,6 +41,8 @@ public final class Inflow {
     private final Pool large = new Pool();
     private final Map<Meter, ChannelHandlerContext> delayed = new LinkedHashMap<>();
     private boolean willRetry;
+    private long retryBegunNanos;
+    private long pausedNanos;
 
     Inflow(Loop loop, long limitBytes, UnsavedMessages unsaved) {
         this.loop = loop;
@@ -57,7 +62,9 @@ public final class Inflow {
     private void retryLater() {
         if (!willRetry && !delayed.isEmpty()) {
             willRetry = true;
+            retryBegunNanos = loop.steadyNanos();
             loop.schedule(RETRY_NANOS, () -> {
+                pausedNanos += overdueNanos();
                 willRetry = false;
                 large.closeStalled();
                 small.closeStalled();
@@ -65,6 +72,15 @@ public final class Inflow {
                 retryLater();
             });
         }
+    }
+
+    private long overdueNanos() {
+        return willRetry ? Math.max(0, loop.steadyNanos() - retryBegunNanos - LONGEST_RETRY_NANOS) : 0;
+    }
+
+    /** A clock that leaves out the node's pauses, while anybody waits for room. */
+    private long awakeNanos() {
+        return loop.steadyNanos() - pausedNanos - overdueNanos();
     }
 
     private final class Pool {
@@ -208,14 +224,14 @@ public final class Inflow {
         private void ask(ChannelHandlerContext context) {
             if (asking == null) {
                 asking = context;
-                askedNanos = loop.steadyNanos();
+                askedNanos = awakeNanos();
             }
             context.read();
         }
 
         /** The wait for a message's first bytes does not count. */
         private long stallNanos() {
-            return stalledNanos + (asking == null || !isCounted ? 0 : loop.steadyNanos() - askedNanos);
+            return stalledNanos + (asking == null || !isCounted ? 0 : awakeNanos() - askedNanos);
         }
 
         private boolean hasStalled() {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two messages of a mebibyte do not fit together, so the second waits for the first. */
 class InflowTest {
@@ -108,6 +110,21 @@ class InflowTest {
 
         assertThat(first.socket.isOpen()).isTrue();
         assertThat(second.socket.isOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPauseOfTheNodeIsNotBlamedOnTheSender(boolean readsBeforeTheTimer) {
+        var _ = new Caller().send(MIB);
+        loop.nanos += 7_000_000_000L;
+        if (readsBeforeTheTimer) {
+            first.send(100);
+        }
+
+        loop.pass(1);
+        assertThat(first.socket.isOpen()).isTrue();
+        loop.pass(5);
+        assertThat(first.socket.isOpen()).isFalse();
     }
 
     @Test
