@@ -26,4 +26,9 @@ Frozen callers that were still waiting for the room get it in their turn, and ke
 
 The simulator counted a closed connection's backlog for as long as its path was frozen. A real one lets go of it within three seconds, so it now counts none.
 
-**Test.** `InflowTest` and `FrozenClientsTest`.
+**The first fix closed sound clients.** In an independent test, 24 Java clients each read a result of 7 MiB at 150 KB/s from a node with a heap of 256 MiB, and 10 lost their connections. A client pinged only when it heard nothing, so one that was downloading sent nothing, and buffers hid its progress.
+A client now pings after two seconds of downloading without a word. Those of 0.6.0 and earlier do not, so the rule spares them, and a frozen one keeps its room for 60 s as before. TCP's count of acknowledged bytes could tell those apart, but only on Linux, and not behind a proxy.
+
+**It also blamed a sender for the node's pause.** After a pause of 7 s, the same test's upload of a steady 30 KB/s was closed, since the timer ran before the bytes in its socket were read. While anybody waits for room, a pause now counts as one second at most.
+
+**Test.** `InflowTest`, `FrozenClientsTest` and `SlowLinkTest.aClientThatDownloadsIsNeverSilentForLong`.

@@ -44,6 +44,9 @@ final class SessionConnection implements Connection.Listener {
 
     private static final int DOWNLOAD_STEP_BYTES = 4 << 10;
 
+    /** Buffers hide from a node that its client is reading, so one that downloads pings after this long without a word. */
+    private static final int TICKS_OF_MUTE_DOWNLOAD = 20;
+
     private final Environment environment;
     private final ClientOptions options;
     private final KernelChoice route;
@@ -69,6 +72,8 @@ final class SessionConnection implements Connection.Listener {
     private boolean isServed;
     private long downloadedBytes;
     private long unfinishedReads;
+    private long progressAtSend;
+    private long ticksSinceSend;
     /** Whether it is letting a crowd of other clients reconnect first. */
     private boolean givesWay;
 
@@ -148,6 +153,9 @@ final class SessionConnection implements Connection.Listener {
     void tick(boolean isIdle, boolean hasUnsaved) {
         if (givesWay && !isIdle) {
             dial();
+        }
+        if (open && ++ticksSinceSend >= TICKS_OF_MUTE_DOWNLOAD && downloadProgress() > progressAtSend) {
+            ping();
         }
         if (connection == null || (isIdle && pulse.skipsIdleTick())) {
             return;
@@ -330,6 +338,8 @@ final class SessionConnection implements Connection.Listener {
     private void send(ToNode message) {
         if (connection != null) {
             connection.send(message.encode());
+            progressAtSend = downloadProgress();
+            ticksSinceSend = 0;
         }
     }
 

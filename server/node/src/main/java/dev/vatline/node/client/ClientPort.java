@@ -290,12 +290,18 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         if (++idleTicks > MAX_IDLE_TICKS) {
             refuse(Cause.UNAVAILABLE, "the client sent nothing for " + MAX_IDLE_TICKS + " seconds");
         } else if (Math.min(idleTicks, unreadTicks) > FROZEN_TICKS
+                && pingsWhileDownloading()
                 && stage instanceof Attached attached
                 && attached.driver.isShortOfRoomForClients()) {
             refuse(Cause.UNAVAILABLE, "the client has stopped reading, and others wait for its room");
         } else if (self.hasExpired(token)) {
             metadataChanged();
         }
+    }
+
+    /** One of release 0.6.0 does not, so it would look frozen on a slow link. */
+    private boolean pingsWhileDownloading() {
+        return clientsNewest >= Versions.V7;
     }
 
     private void handle(ToNode message, byte[] packet) {

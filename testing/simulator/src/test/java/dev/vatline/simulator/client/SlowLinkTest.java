@@ -15,8 +15,10 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.values.service.ServicePolicy;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Bytes that are moving count as life, however long their packet takes. */
@@ -50,6 +52,31 @@ class SlowLinkTest {
         assertThat(echoed).hasSize(120_000);
         assertThat(client.await(desk.note(1))).isOne();
         assertThat(dials).isEqualTo(dialsBefore);
+    }
+
+    /** A node that is short of room closes a client that has been silent for five seconds. */
+    @Test
+    void aClientThatDownloadsIsNeverSilentForLong() {
+        SimulatedClient process = world.clientProcess("far", "east");
+        Dialer slow = (address, loop, listener) -> process.host().dial(address, loop, new Trickle(loop, listener));
+        ClientOptions options = ClientOptions.of(List.of(Host.addressOf("east-0")), null, World.TOKEN);
+        Client client = Client.open(options, process.loop(), slow, world.random(), world::runUntil);
+        var _ = ClientTestBase.desk(client, "desk", 1);
+        List<Long> nanos = new ArrayList<>();
+        world.network().tap((from, to, _) -> {
+            if (from.equals(process.host()) && to.equals(world.node("east-0").host())) {
+                nanos.add(world.nowNanos());
+            }
+        });
+        var load = client.<byte[]>newPromise();
+
+        load.resolver().resolve(new byte[120_000]);
+        client.await(load.promise(), Duration.ofMinutes(2));
+        nanos.add(world.nowNanos());
+
+        assertThat(nanos.getLast() - nanos.getFirst()).isGreaterThan(500 * TICK_NANOS);
+        assertThat(IntStream.range(1, nanos.size()).mapToLong(index -> nanos.get(index) - nanos.get(index - 1)))
+                .allMatch(gapNanos -> gapNanos < 30 * TICK_NANOS);
     }
 
     @Test
