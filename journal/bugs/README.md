@@ -28,7 +28,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Services, lanes and workers](#services-lanes-and-workers) | 44 |
 | [The web port and JavaScript](#the-web-port-and-javascript) | 29 |
 | [The directory](#the-directory) | 9 |
-| [Backups, exports and feeds](#backups-exports-and-feeds) | 44 |
+| [Backups, exports and feeds](#backups-exports-and-feeds) | 45 |
 | [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 33 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
 | [Monitoring and diagnosis](#monitoring-and-diagnosis) | 11 |
@@ -712,6 +712,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 - [A restore missed a service that was moving](restore-missed-a-moving-service.md)
 - [A slow leader failed a backup or a search with "out of turn"](a-repeated-confirmation-failed-a-cut.md)
 - [A store that hung or was slow stopped the archive, and blocked operators](store-that-hangs.md)
+- [A story changed which failures were listed](a-story-changed-which-failures-were-listed.md)
 - [A story listed a turn before its cause, and changed its values](stories-were-out-of-order.md)
 - [A trial restore on real machines posted to real addresses](trial-restore-posted-for-real.md)
 - [After `abandon`, a story lacked turns and did not say so](a-story-hid-its-lost-turns.md)
