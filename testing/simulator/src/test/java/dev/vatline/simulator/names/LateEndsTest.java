@@ -110,6 +110,26 @@ class LateEndsTest {
         assertThat(outcomeOf(ended)).isEqualTo("EndOvertaken");
     }
 
+    @Test
+    void aLateEndSparesTheVatOfAClientThatWasToldTheTimeSlowly() {
+        var node = world.leaderOf(OTHER);
+        node.delaySyncs(Duration.ofSeconds(15));
+        world.after(Duration.ofSeconds(1), () -> node.delaySyncs(Duration.ZERO));
+        Client creator = world.clientProcess(
+                        "creator", world.map().kernel(OTHER).region(), options -> options.onKernel(OTHER))
+                .client();
+        world.run(WHILE.multipliedBy(3));
+        Runnable mend = begin(Fault.FREEZE);
+        Promise<Void> ended = closer.end(account);
+        world.run(WHILE);
+        creator.await(create(creator).deposit());
+
+        mend.run();
+
+        assertThat(outcomeOf(ended)).isEqualTo("EndOvertaken");
+        assertThat(other.await(other.lookup(account, Clerk.class).balance())).isOne();
+    }
+
     /** Returns what mends it. */
     private Runnable begin(Fault fault) {
         var node = world.leaderOf(CLOSER);
