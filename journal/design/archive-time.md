@@ -20,7 +20,7 @@
 | | The later cuts, with a gap counted as five minutes | The first choice. One leap [used up a short `--keep`](../bugs/at-guessed-after-a-leap.md). |
 | | **The later cuts, each counted as one `--cut-every` at most** | Chosen. A leap costs at most one cut. An archive keeps more after an outage, and a store that is full frees no cut by waiting. |
 
-A chain with no cut may be another archiver's. It is deleted once it is old by the cluster's time, and began before every cut that stays. If that is wrong, the other archiver finds its chain gone and makes a new one. No cut is lost.
+A chain with no cut may be another archiver's. It is deleted once it is old by the cluster's time. If that is wrong, the other archiver finds its chain gone and makes a new one. No cut is lost.
 
 A node that knows of no archive, or whose last cut is in its future, tells no time. The archiver tells the nodes of itself and asks again. If that does not help, it has them forget their last cut first.
 

@@ -4,8 +4,8 @@ import dev.vatline.node.archive.ArchiveNames.Cut;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.clock.ClusterTime;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds the cut of a time. When the clocks go back, cuts are named a millisecond apart until their time has come again. Nothing
@@ -41,17 +41,22 @@ public final class CutChoice {
         return cuts.get(chosen);
     }
 
-    /** Looks at each run of cuts that are a millisecond apart, and that the chosen cut is in or before. */
+    /** Looks at the chosen cut, and at each run that it is in or before. Two archivers can give two cuts of a run one time. */
     private void requireNoDoubt(Instant time, int chosen) {
+        Instant own =
+                CutObject.fetch(store, opener, cuts.get(chosen)).manifest().started();
         for (int last = cuts.size() - 1; last >= chosen; last--) {
             int before = last;
-            while (before > 0 && timeOf(before - 1).plusMillis(1).equals(timeOf(before))) {
+            while (before > 0 && !timeOf(before - 1).plusMillis(1).isBefore(timeOf(before))) {
                 before--;
             }
             if (before < last) {
-                Instant shown = Collections.min(List.of(shownAt(before + 1), shownAt(last)));
-                if (shown.plusMillis(ClusterTime.TOLERANCE_MILLIS).isBefore(timeOf(before))
-                        && chosen >= lastBy(shown)) {
+                Instant shown = earliestShown(cuts.subList(before + 1, last + 1))
+                        .orElseThrow(() -> new BackupException(
+                                ("%s is in doubt, since the clocks may have gone back, and the cuts that would show how far are damaged"
+                                                + " or for another key. To take the last cut by that time, give its exact time, %s, and check it with `export`")
+                                        .formatted(time, timeOf(chosen))));
+                if (isWellBefore(shown, before) && chosen >= lastBy(shown)) {
                     throw new BackupException(
                             ("%s is in doubt, since the clocks went back from %s to %s. The cuts made after"
                                             + " that are named %s to %s, a millisecond apart. If the clocks were right before, try the cut of %s."
@@ -68,6 +73,16 @@ public final class CutChoice {
             }
             last = before;
         }
+        if (isWellBefore(own, chosen)) {
+            throw new BackupException(
+                    ("%s is in doubt, since the clocks had gone back to %s when the cut of %s was made. Give `latest` or the"
+                                    + " exact time of a cut, and check it with `export`")
+                            .formatted(time, own, timeOf(chosen)));
+        }
+    }
+
+    private boolean isWellBefore(Instant shown, int cut) {
+        return shown.plusMillis(ClusterTime.TOLERANCE_MILLIS).isBefore(timeOf(cut));
     }
 
     /** Its index, or -1. */
@@ -79,7 +94,22 @@ public final class CutChoice {
         return cuts.get(cut).time();
     }
 
-    private Instant shownAt(int cut) {
-        return CutObject.fetch(store, opener, cuts.get(cut)).manifest().started();
+    /** By the first and the last of them that can be opened. */
+    private Optional<Instant> earliestShown(List<Cut> run) {
+        return firstShown(run)
+                .map(first -> firstShown(run.reversed()).filter(first::isAfter).orElse(first));
+    }
+
+    private Optional<Instant> firstShown(List<Cut> run) {
+        for (Cut cut : run) {
+            byte[] sealed = Encryption.fetch(store, cut.name());
+            try {
+                return Optional.of(
+                        CutObject.open(opener, cut.name(), sealed).manifest().started());
+            } catch (BackupException _) {
+                // Nobody asked for this cut, and the next one shows the same leap.
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -18,8 +18,11 @@ record CutObject(Manifest manifest, long fullCut, Chain.End full, Chain.End log)
     }
 
     static CutObject fetch(ArchiveStore store, Encryption.Opener opener, ArchiveNames.Cut cut) {
-        String name = cut.name();
-        Decoder in = Encryption.open(opener, name, Encryption.fetch(store, name));
+        return open(opener, cut.name(), Encryption.fetch(store, cut.name()));
+    }
+
+    static CutObject open(Encryption.Opener opener, String name, byte[] sealed) {
+        Decoder in = Encryption.open(opener, name, sealed);
         return new CutObject(
                 Manifest.decode(Path.of(name), in.bytes()), in.number(), Chain.End.read(in), Chain.End.read(in));
     }

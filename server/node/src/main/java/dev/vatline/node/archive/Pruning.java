@@ -23,6 +23,10 @@ final class Pruning {
 
     private final ArchiveStore store;
     private final Archiver.Schedule schedule;
+
+    /** A chain with no cut is old if it began before this. */
+    private final Instant horizon;
+
     private final Set<String> open;
     private final Set<String> abandoned;
     private final Queue<String> unlisted =
@@ -33,12 +37,9 @@ final class Pruning {
     private final List<String> oldSegments = new ArrayList<>();
     private String after = "";
 
-    /** A chain with no cut is old if it began before this. */
-    private Instant horizon;
-
     /**
-     * A chain that has no cut may be another archiver's, and is left alone until it is older than {@code keep} and than
-     * every cut that stays.
+     * A chain that has no cut may be another archiver's, and is left alone until it is older than {@code keep}.
+     * That must not wait for later cuts, since a store that such chains have filled takes none.
      *
      * @param open the chains that this archiver is writing
      * @param abandoned those that it has given up before any cut needed them
@@ -107,7 +108,6 @@ final class Pruning {
         for (Cut cut : cuts.subList(first, cuts.size())) {
             firstNeeded.merge(cut.log(), cut.firstSegment(), Math::min);
             firstNeeded.put(cut.full(), 0L);
-            horizon = Collections.min(List.of(horizon, cut.time()));
         }
     }
 

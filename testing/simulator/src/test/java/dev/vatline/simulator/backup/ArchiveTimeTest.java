@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +128,67 @@ class ArchiveTimeTest {
 
         assertThat(archive.lastCut(early.time().plusMillis(100))).isEqualTo(early);
         assertThat(archive.lastCut(late.time().plusMillis(100))).isEqualTo(late);
+    }
+
+    @Test
+    void twoArchiversThatGiveTheirCutsOneTimeHideNoLeap() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        setClocks(Duration.ofHours(-1));
+        try (Archiver other = archive.archiver(operator, KEEPS_A_WEEK)) {
+            archive.follow(other, Duration.ofSeconds(3));
+            world.run(Duration.ofSeconds(2));
+            archive.setBeforeCall(call -> {
+                if (call.startsWith("put cuts/")) {
+                    archive.setBeforeCall(_ -> {});
+                    var _ = other.step();
+                }
+            });
+            var _ = archiver.step();
+        }
+        List<Cut> cuts = archive.cuts().reversed();
+        assertThat(cuts.get(0).time()).isEqualTo(cuts.get(1).time());
+
+        assertThatThrownBy(() -> archive.lastCut(cuts.getFirst().time().plus(SECOND)))
+                .hasMessageContainingAll("is in doubt", "a millisecond apart");
+    }
+
+    @Test
+    void aCutThatWasNamedLateIsInDoubtThoughItsNeighboursAreGone() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        setClocks(Duration.ofHours(-1));
+        Cut last = archive.cuts().getLast();
+        List<String> names = archive.list("cuts");
+        archive.delete(names.subList(1, names.size() - 1));
+
+        assertThatThrownBy(() -> archive.lastCut(last.time().plus(SECOND))).hasMessageContaining("is in doubt");
+        assertThat(archive.lastCut(last.time())).isEqualTo(last);
+    }
+
+    @Test
+    void damagedCutsFromAfterALeapBlockNoEarlierTime() {
+        archive.follow(archiver, Duration.ofSeconds(30));
+        Cut early = archive.cuts().get(1);
+        setClocks(Duration.ofSeconds(-15));
+        List<Cut> cuts = archive.cuts();
+        List<String> names = archive.list("cuts");
+        List<Integer> late = IntStream.range(1, cuts.size())
+                .filter(i ->
+                        cuts.get(i - 1).time().plusMillis(1).equals(cuts.get(i).time()))
+                .boxed()
+                .toList();
+        archive.objects.put(names.get(late.getFirst()), new byte[1]);
+        archive.objects.put(names.get(late.getLast()), new byte[1]);
+
+        assertThat(archive.lastCut(early.time().plusMillis(100))).isEqualTo(early);
+        assertThatThrownBy(
+                        () -> archive.lastCut(cuts.get(late.getFirst()).time().minusMillis(100)))
+                .hasMessageContaining("is in doubt");
+
+        late.forEach(i -> archive.objects.put(names.get(i), new byte[1]));
+
+        assertThatThrownBy(() -> archive.lastCut(early.time().plusMillis(100)))
+                .hasMessageContainingAll("is in doubt", early.time().toString());
+        assertThat(archive.lastCut(early.time())).isEqualTo(early);
     }
 
     @Test

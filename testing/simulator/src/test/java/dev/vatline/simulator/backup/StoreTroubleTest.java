@@ -111,6 +111,30 @@ class StoreTroubleTest {
     }
 
     @Test
+    void aStoreThatAnUnfinishedCopyHasFilledIsFreedThoughNoCutIsMade() {
+        archive.follow(archiver, Duration.ofSeconds(3));
+        archiver.close();
+        Cut last = archive.cuts().getLast();
+        String begun = last.time().plus(SECOND).toString().replaceAll("[-:]|[.Z].*", "");
+        String left = "full/" + begun + ".000Z-0123456789abcdef/000000000001";
+        archive.objects.put(left, new byte[1]);
+        archive.setBeforeCall(call -> {
+            if (call.startsWith("put ") && archive.objects.containsKey(left)) {
+                throw new BackupException("the store is full");
+            }
+        });
+
+        try (Archiver next = archive.archiver(operator, new Archiver.Schedule(SECOND, DAY, Duration.ofMinutes(1), 1))) {
+            var _ = next.step();
+            archive.follow(next, Duration.ofSeconds(5));
+        }
+
+        assertThat(archive.failures).anyMatch(failure -> failure.startsWith("no full copy"));
+        assertThat(archive.objects).doesNotContainKey(left);
+        assertThat(archive.cuts()).contains(last).last().isNotEqualTo(last);
+    }
+
+    @Test
     void aStoreThatHangsDuringAFullCopyHoldsUpNoBackup() {
         onceAt("put full/", () -> {
             world.run(Duration.ofSeconds(70));
