@@ -34,3 +34,8 @@ Two other options were not built. Holding requests until an answer is quick woul
   After eleven slow answers in a row, it lasts until a question beside a request is answered quickly.
 
 **Tests.** `LateEndsTest`, of which four cases failed before the fix and one more before the hole was mended, `KernelTimeTest` and `EndClockTest`.
+
+**A time that was put back.** The same test put the nodes' clocks 15 s back. A client's offset could fall by only a millisecond a second, so its dates stayed ahead for hours, and its late `end` ended a later vat again.
+An answer also bounds the offset from above, since the kernel's time was no later when the question left. `KernelTimeTest.aQuickAnswerIsBelieved*` shows it. The client still learns that only with its next question.
+
+**Left, from that test.** After the cluster's time jumps forward, an idle client's first `end` is dated too early, and is refused for a vat that is younger than the jump. A repeat works.

@@ -24,10 +24,11 @@ The handover already [sends nothing early](starting-over.md#a-leader-that-is-rep
 
 ## Why none of this affects safety
 
-Fitness, slack, idle cores and the succession are read only to choose whether a leader hands over of its own accord, and to whom. The choice is among voters that can lead.
+Fitness, slack, idle cores and the succession choose whether a leader hands over of its own accord, and to whom. The succession also orders who polls first, and a leader that is leaving waits for an heir that is cold. The choice is among voters that can lead.
 The handover then holds new batches, waits until the successor has the whole log, and asks it to stand. The successor needs the votes of an ordinary election, in which no voter reads a fitness.
 A stopping node does the same at any moment, with any such voter, so every choice that these rules can make was already a possible history. A wrong or stale figure costs time, and nothing else.
-No rule for a commit, a vote or a change of members reads these figures, and none of them is saved.
+No commit is counted and no vote is granted by these figures, so they can only delay an election or a change of members. None of them is saved.
+A second reader, a model, corrected those two sentences and agreed with the conclusion. It also found that the count of idle cores includes allowed cores that are not online, so such a machine never seems crowded.
 
 After the rules for idle cores and for neighbours were added, fresh seeds passed: 17 starved runs, of which 15 had the handover, and 1,053 of the log's storms, of which 771 had six replicas. The storms do not vary fitness.
 

@@ -62,11 +62,11 @@ final class KernelTime {
         return true;
     }
 
-    /** An answer that was slow does not undo what a quicker one has shown. */
+    /** An answer that was slow does not undo what a quicker one has shown, but the kernel's time was no later at the question. */
     void heard(long kernelMillis) {
         long nowMillis = loop.elapsedMillis();
         long leastMillis = isKnown ? offsetMillis - (nowMillis - heardMillis) / DRIFT_PARTS : Long.MIN_VALUE;
-        offsetMillis = Math.max(kernelMillis - nowMillis, leastMillis);
+        offsetMillis = Math.min(Math.max(kernelMillis - nowMillis, leastMillis), kernelMillis - askedMillis);
         heardMillis = nowMillis;
         isKnown = true;
         boolean isSlow = nowMillis - askedMillis > SLOW_MILLIS;

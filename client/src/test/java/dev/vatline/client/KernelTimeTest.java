@@ -43,6 +43,17 @@ class KernelTimeTest {
         assertThat(time.takeRepeat()).isTrue();
     }
 
+    @Test
+    void aQuickAnswerIsBelievedOnceTheKernelsTimeHasBeenPutBack() {
+        clock.millis = 100_000;
+        assertThat(time.connectionOpened(Versions.V7)).isTrue();
+        time.heard(clock.millis + 15_000);
+
+        askBesideARequest(100);
+
+        assertThat(time.at(clock.millis)).isBetween(clock.millis - 100, clock.millis);
+    }
+
     private void askBesideARequest(long answerMillis) {
         clock.millis += 10_000;
         assertThat(time.takeQuestion()).isTrue();
