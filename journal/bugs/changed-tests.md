@@ -907,3 +907,8 @@ Each new test was run with its rule taken out, and failed.
 | A folder that a node had at version 4 is not unknown | `FolderIdsTest` |
 
 The bound on nested `update`s still has no test.
+
+## A planted fault that one seed no longer showed
+
+`ScarceRunsTest` removes the rule that a leader hands over only to a quicker disk, and demanded that seed 6 then stalls. A client's extra question about the time moved that run, and it no longer stalled. The product was not at fault.
+Of the first 16 seeds in which every disk is that slow, nine fail without the rule. The test now searches the first eight for the same symptom, as other such tests do, and also demands that the seed passes with the rule.

@@ -3,7 +3,10 @@ package dev.vatline.simulator.random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.oracle.Ablation;
+import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ScarceRunsTest {
     /** The first seed in which every node's syncs take over 1.5 s. */
     private static final long SLOW_DISKS = 6;
+
+    /** The first eight such seeds. About half of them depend on how leaders hand over. */
+    private static final List<Long> ALL_SLOW_DISKS = List.of(SLOW_DISKS, 35L, 64L, 73L, 92L, 149L, 163L, 191L);
 
     /** Runs a seed inside a copy of the project. */
     public static final class Symptom implements LongFunction<String> {
@@ -39,6 +45,13 @@ class ScarceRunsTest {
                         code -> code.iconst_1().ireturn())
                 .copyOf(Symptom.class);
 
-        assertThat(without.apply(SLOW_DISKS)).containsAnyOf("a burst makes no progress", "no answer after");
+        Predicate<String> isStall =
+                Pattern.compile("a burst makes no progress|no answer after").asPredicate();
+        var seed = ALL_SLOW_DISKS.stream()
+                .filter(each -> isStall.test(without.apply(each)))
+                .findFirst();
+
+        assertThat(seed).isPresent();
+        assertThat(new Symptom().apply(seed.orElseThrow())).isEmpty();
     }
 }
