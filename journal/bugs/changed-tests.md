@@ -912,3 +912,4 @@ The bound on nested `update`s still has no test.
 
 `ScarceRunsTest` removes the rule that a leader hands over only to a quicker disk, and demanded that seed 6 then stalls. A client's extra question about the time moved that run, and it no longer stalled. The product was not at fault.
 Of the first 16 seeds in which every disk is that slow, nine fail without the rule. The test now searches the first eight for the same symptom, as other such tests do, and also demands that the seed passes with the rule.
+With the rule, 15 of the 16 pass. Seed 149 does not: a client's request is still unsent after ten minutes. That was not traced, and is a known issue with a test that is expected to fail.

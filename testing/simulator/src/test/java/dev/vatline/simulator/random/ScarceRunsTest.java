@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A {@link Scarcity} among the faults. */
 @Tag("long")
@@ -35,6 +36,12 @@ class ScarceRunsTest {
     @ValueSource(longs = {1, 4, SLOW_DISKS, 7})
     void everyPromiseHoldsAndCallsGoOnWhileNodesRunShort(long seed) {
         assertThat(new Symptom().apply(seed)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a client's request is not sent in ten minutes", withExceptions = AssertionError.class)
+    void aClientIsServedAfterFaultsWhileEveryDiskIsSlow() {
+        assertThat(new Symptom().apply(149)).isEmpty();
     }
 
     @Test
