@@ -913,3 +913,8 @@ The bound on nested `update`s still has no test.
 `ScarceRunsTest` removes the rule that a leader hands over only to a quicker disk, and demanded that seed 6 then stalls. A client's extra question about the time moved that run, and it no longer stalled. The product was not at fault.
 Of the first 16 seeds in which every disk is that slow, nine fail without the rule. The test now searches the first eight for the same symptom, as other such tests do, and also demands that the seed passes with the rule.
 With the rule, 15 of the 16 pass. Seed 149 does not: a client's request is still unsent after ten minutes. That was not traced, and is a known issue with a test that is expected to fail.
+
+## More seeds for the lanes' runs
+
+`LaneRunsTest` removes `Kin.takeFence`, and demands that one of its runs then shows a call that overtook another. After the client's new question about the time, none of the 60 did. Three still failed, with a call that ran in another's place.
+Of 400 seeds, 43 fail without the rule, 28 of them by overtaking, and the first of those is 65. The test now has 90 seeds, and the product must pass all of them too. The symptoms that it demands are the same, but each planted fault has 30 more runs in which to show.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random runs with callers that hold several references to a lane that breaks, and the proof that they notice a missing rule. */
 class LaneRunsTest {
-    private static final int SEEDS = 60;
+    private static final int SEEDS = 90;
     private static final int RAISES = 20;
 
     /** Runs a seed inside a copy of the project. */
