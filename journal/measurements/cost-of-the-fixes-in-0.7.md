@@ -26,3 +26,14 @@ No fix was timed by itself, but [timelines of the slowest chains](a-chains-waits
 - The spare loop, the starved handover and the shorter head start, which came after 0.6.0.
 
 `near` chains were not timed.
+
+## After the fixes to timers, topics, stories and ends
+
+The dense peak in the safe configuration ran in turn on a quiet machine, three times each. The host disturbed the first three runs. The builds are level, and both miss the target of 650. This load records no story, so a story's new step is not timed.
+
+| `far` | 5aeaba948 | 9c142a796 |
+|---|---|---|
+| Typical, ms | 662, 653, 645 | 651, 657, 661 |
+| Slowest 1% | 767, 716, 699 | 724, 716, 723 |
+| Cores a node | 0.76, 0.74, 0.74 | 0.75, 0.76, 0.74 |
+| Bytes sent for a call | 574, 565, 582 | 577, 579, 568 |
