@@ -918,3 +918,15 @@ With the rule, 15 of the 16 pass. Seed 149 does not: a client's request is still
 
 `LaneRunsTest` removes `Kin.takeFence`, and demands that one of its runs then shows a call that overtook another. After the client's new question about the time, none of the 60 did. Three still failed, with a call that ran in another's place.
 Of 400 seeds, 43 fail without the rule, 28 of them by overtaking, and the first of those is 65. The test now has 90 seeds, and the product must pass all of them too. The symptoms that it demands are the same, but each planted fault has 30 more runs in which to show.
+
+## Three checks that became a little looser
+
+An independent reading, by a model, gave each of these verdicts.
+
+| Change | Why | What could now pass |
+|---|---|---|
+| 74dd318ea: stalls stop after half of a random run's wait for sound replicas | Among 18 nodes some node was always stalled, so the run never came to its loss. | A replica that never catches up under stalls alone. The limit and all later checks are the same. |
+| 779d724e1: the runs replace a worker that has ended, in runs with a cut or `abandon` | They always meant to, but never noticed the end. | A worker that ends for a wrong reason in such a run |
+| 978b5c0a2: a closed simulated socket has no backlog, and the new `FrozenClientsTest` allows 30 s, not 15 | Frozen clients leave in waves. It takes 23 s, and 60 s without the fix. | A real socket keeps its backlog for 3 s more, which would make about 36 s. |
+
+Of the new tests of the web port, `paused-uploads.test.js` can pass with no pile of uploads, and `awaited.test.js` accepts any failure.

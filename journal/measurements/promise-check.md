@@ -317,3 +317,8 @@ Thirteen records passed on seeds 142054 and 142055, with 220,948 deliveries unde
 
 The audit was not run whole. At 9bb3864d, with three audits sharing eight cores, `faults`, `spread`, `single` and `pasts` had no violation. In `moves`, seed 811503, two `vats move` commands found no session
 within 30 s, and said that they had not run. That seed passed at 2a1fa3fa, on more cores. Slow restarts are suspected, but the cause was not found.
+
+## At 96a172413
+
+An independent check passed 23 records, once each, on seeds 91701 to 91724, and 0.6.0's tutorial. They had two rolling upgrades from 0.6.0 with the raise, stories, lanes, running ahead, power cuts, six replicas, `abandon`, wrong clocks and backups.
+Each had 90 or 120 s of faults, and the upgrades had 240. The audit was not run whole.
