@@ -919,6 +919,9 @@ With the rule, 15 of the 16 pass. Seed 149 does not: a client's request is still
 `LaneRunsTest` removes `Kin.takeFence`, and demands that one of its runs then shows a call that overtook another. After the client's new question about the time, none of the 60 did. Three still failed, with a call that ran in another's place.
 Of 400 seeds, 43 fail without the rule, 28 of them by overtaking, and the first of those is 65. The test now has 90 seeds, and the product must pass all of them too. The symptoms that it demands are the same, but each planted fault has 30 more runs in which to show.
 
+An independent reading, by a model, found both of these tests stricter on the product and looser on detection, since a planted fault now has more seeds in which to show. It asked that seed 149's test accept only its own symptom, which it now does.
+It would also have all eight slow seeds run with the rule, and only `takeFence` get 90. Neither was done. Nobody has tried seed 149 from before the client's change.
+
 ## Three checks that became a little looser
 
 An independent reading, by a model, gave each of these verdicts.

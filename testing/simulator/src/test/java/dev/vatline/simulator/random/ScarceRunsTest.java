@@ -41,7 +41,12 @@ class ScarceRunsTest {
     @Test
     @ExpectedToFail(value = "a client's request is not sent in ten minutes", withExceptions = AssertionError.class)
     void aClientIsServedAfterFaultsWhileEveryDiskIsSlow() {
-        assertThat(new Symptom().apply(149)).isEmpty();
+        String symptom = new Symptom().apply(149);
+        if (!symptom.isEmpty() && !symptom.contains("(not sent yet)")) {
+            throw new IllegalStateException("the run fails in another way: " + symptom);
+        }
+
+        assertThat(symptom).isEmpty();
     }
 
     @Test
