@@ -32,7 +32,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 | [Tokens, certificates and the audit log](#tokens-certificates-and-the-audit-log) | 33 |
 | [Data of earlier releases](#data-of-earlier-releases) | 3 |
 | [Monitoring and diagnosis](#monitoring-and-diagnosis) | 11 |
-| [The tests themselves](#the-tests-themselves) | 12 |
+| [The tests themselves](#the-tests-themselves) | 13 |
 
 ## Order, promises and cycles
 
@@ -797,6 +797,7 @@ There are also [suspected bugs](suspected-bugs.md), [what the seeds caught](bugs
 
 ## The tests themselves
 
+- [A benchmark waits for a starved machine's lead](a-benchmark-waited-for-a-starved-lead.md)
 - [A network test failed on a busy machine](network-test-raced-its-handshakes.md)
 - [A test failed by the order of a `Map.of`](a-test-went-by-the-order-of-a-map.md)
 - [A test of the web port never ended](a-test-that-never-ended.md)
