@@ -37,3 +37,7 @@ Each was found by reading, or seen once and not explained. None has a test. Thos
 | An overridden kernel with one replica, which others remembered, served until its next request. | It was a bug: an idle link carried nothing that could contradict it. It now [asks its peers](../design/overrides.md#asking-the-peers). |
 | In the kernels' random run with seed 700, tiny packets circulate for seconds. | It was no livelock, but a real cost: [grants came in drips](../design/drips-of-grants.md), each with a seal and a packet. |
 | With six replicas, a successor that dies after it was asked to take over stops its kernel's early packets. | It was a bug. Such a successor now [counts as having left](../design/starting-over.md#a-leader-that-is-replaced-while-it-lives) after three seconds. |
+
+## A recorded failure that was not listed after `abandon`
+
+An independent test saw it once at e00d1a985, for a one-way call that failed with `NoSuchVat`. Its unrecorded twin was listed. The entry may have been in the lost kernel. It was not repeated, before or after 7ec40572c.
